@@ -211,6 +211,9 @@ def test_pasted_vectors(page):
         "0.9\t\u22120.7\t0\n",
         "ice=0.9, Sea Level = -0.7,",
         "v1=-0.7,v0=0.9",
+        "[1]  0.9 -0.7  0.0",
+        " [1]  0.9 -0.7\n [3]  0",
+        "[[0.9]\n [-0.7]\n [0]]",
     ):
         with page.expect_request("**/v1/query") as request:
             search_vector(page, text)
@@ -323,6 +326,7 @@ def publish_values(page):
 
     def answer_query(route):
         query = route.request.post_data_json
+        compile_filter(query["filter"])
         start = query["after"]["distance"] + 1 if query.get("after") else 0
         results = [hit for hit in hits[start:] if matches_filter(query["filter"], hit)]
         stats = {"peers_contacted": 1, "ranges_searched": 1, "rounds": 1, "searched_ranges": []}
@@ -370,6 +374,10 @@ def test_conditions_match_numbers_and_text_alike(page, server, publish_values):
         (["x gte 2014-01", "x lt 2016-01-01T00:00:00Z"], [2014, "2014", "2014-03-01"]),
         (["x gte 2014-01-01T00:01", "x lt 2016-01"], ["2014-03-01"]),
         (["x gte 2014-03-01T00:00", "x lte 2014-03-01"], ["2014-03-01"]),
+        (
+            ["x gte 2014-01-01T01:00+02:00", "x lt 2015-12-31T23:00-02:00"],
+            [2014, "2014", "2014-03-01", 2016, "2016"],
+        ),
         (["x gte \N{MINUS SIGN}60", "x lt 50"], [-10, 40]),
         (["x in \N{EN DASH}70"], [-70]),
     ],
@@ -384,8 +392,11 @@ def test_date_bounds_and_typographic_minus_match_numbers(
 
 
 EARLIER_TIMES = ["2015-02-01", "2015-02-01T08:00:00Z", "2015-02-01 09:59:59"]
-EQUAL_TIMES = ["2015-02-01T10:00", "2015-02-01 10:00:00", "2015-02-01T10:00:00.5Z"]
-LATER_TIMES = ["2015-02-01 12:00:00", "2015-02-01T12:00:00", "2015-02-02"]
+EQUAL_TIMES = ["2015-02-01T10:00", "2015-02-01 10:00:00", "2015-02-01T10:00:00.0Z"]
+LATER_TIMES = ["2015-02-01T10:00:00.5Z", "2015-02-01 12:00:00", "2015-02-01T12:00:00", "2015-02-02"]
+EARLIER_TIMES += ["2015-02-01T11:00:00+02:00", "2015-01-31T23:00:00-05:00"]
+EQUAL_TIMES += ["2015-02-01 05:00:00-05:00", "2015-02-02t00:00:00+14:00"]
+LATER_TIMES += ["2015-02-01T09:00:00-02:00"]
 
 
 @pytest.mark.parametrize(
@@ -398,6 +409,9 @@ LATER_TIMES = ["2015-02-01 12:00:00", "2015-02-01T12:00:00", "2015-02-02"]
         ("x lt 2015-02-01 10:00:00.000", EARLIER_TIMES),
         ("x gt 2015-02-01 10:00", LATER_TIMES),
         ("x lte 2015-02-01T10:00:00Z", EARLIER_TIMES + EQUAL_TIMES),
+        ("x gt 2015-02-01t15:30:00+05:30", LATER_TIMES),
+        ("x lt 2015-01-31 23:00-11:00", EARLIER_TIMES),
+        ("x gt 2015-02-01", ["2015-02-02"]),
     ],
 )
 def test_date_bound_matches_only_dates_in_any_spelling(
@@ -407,6 +421,62 @@ def test_date_bound_matches_only_dates_in_any_spelling(
     search_conditions(page, server, [condition])
     expect(page.locator("#stats")).to_contain_text("exact result")
     assert page.locator("#results .title").all_text_contents() == list(map(json.dumps, expected))
+
+
+def expect_refusal(page, server, condition, message, **parameters):
+    search_conditions(page, server, [condition] if condition else [], **parameters)
+    expect(page.locator("#answer")).to_have_attribute("aria-busy", "false")
+    expect(page.locator("#error")).to_contain_text(message)
+
+
+def test_bound_that_is_no_valid_date_or_number_is_refused(page, server, publish_values):
+    publish_values("2020-07-01", "2020/07/01", "B12", "C")
+    dates = ["2020/06/01", "06/01/2020", "2020-6-1", "2020-13-45", "2021-02-29", "1.6.2020"]
+    dates += ["2020-06-01T25:00", "2020-06-01 9:30", "2020-06-01T10:00+24:00", "2020-13", "today"]
+    dates += ["June 1, 2020", "juin 2020", "Jun-2020", "2020年6月1日"]
+    numbers = ["10 000", "10,000", "1,5", "1.000.000", "10'000", "10k", "$5", "5 MB", "50%"]
+    for text in dates + numbers:
+        expect_refusal(page, server, f"x gte {text}", f"“{text}” is neither")
+    expect(page.locator("#error")).to_contain_text(re.compile(r"2020-06-01.*10000\.5"))
+    expect_refusal(page, server, "x lte 20200601", "the field has dates")
+    search_conditions(page, server, ['x gte "2020/06/01"', "x lte B12"])
+    expect_titles(page, '"2020/07/01"', '"B12"')
+
+
+def test_mistyped_value_is_refused_unless_it_is_quoted(page, server, publish_values):
+    publish_values("CC0", "MIT", "Smith, J.", ">5", " CC0", '"CC0"', 10000)
+    for condition, message in [
+        ("x in =CC0", "“=CC0” is not a value"),
+        ("x gte >5", "“>5” is not a value"),
+        ('x in "CC0', "is not a value"),
+        ("x>= in 5", "“x>=” is not a field"),
+        ("metadata.x in CC0", "“metadata.x” is not a field"),
+        ("x in CC0, MIT", "one value in each condition"),
+        ("x in CC0 AND y = 5", "a condition for each field"),
+        ("x not_in CC0 OR MIT", "one value in each condition"),
+        ("x not_in 10 000", "without thousands separators"),
+        ("x in 06/01/2020", "date as 2020-06-01"),
+        ("x in 2010..2020", "For a range"),
+        ("x prefix CC*", "no wildcards"),
+    ]:
+        expect_refusal(page, server, condition, message)
+    expect_refusal(page, server, "", "one value in each condition", publisher="a, b")
+    expect_refusal(page, server, "", "no wildcards", prefix="000*")
+    for condition, expected in [
+        ('x in "CC0"', ["CC0"]),
+        ("x in Smith, J.", ["Smith, J."]),
+        ('"x" in “MIT”', ["MIT"]),
+        ("x in '>5'", [">5"]),
+        ('x in " CC0"', [" CC0"]),
+        ('x in ""CC0""', ['"CC0"']),
+        ('x in "CC0, MIT"', []),
+        ("x in 2020-06-01", []),
+    ]:
+        search_conditions(page, server, [condition], publisher='"a"')
+        expect(page.locator("#results .title")).to_have_count(len(expected))
+        expect_titles(page, *map(json.dumps, expected))
+        expect(page.locator("#answer")).to_have_attribute("aria-busy", "false")
+        expect(page.locator("#error")).to_be_hidden()
 
 
 def test_prefix_matches_numbers_displayed_with_an_exponent(page, server, publish_values):
@@ -450,6 +520,47 @@ def test_decimal_commas_are_refused_with_any_separator(page):
     with page.expect_request("**/v1/query") as request:
         search_vector(page, "ice=0.9 sea level=0.7")
     assert request.value.post_data_json["vector"] == [0.9, 0.7, 0]
+
+
+def test_index_of_r_is_no_coordinate(page):
+    for text, message in [
+        ("[1] 0.057 0.5", "needs 3 numbers, but has 2"),
+        ("[9] 0.057 0.5", "“[9]” does not match"),
+        ("[1] 0.1 0.2\n[9] 0.3", "“[9]” does not match"),
+        ("[[1]]\n[1] 0.057", "does not match"),
+        ("(1) 0.057 0.5", "after a closing bracket"),
+    ]:
+        search_vector(page, text)
+        expect(page.locator("#error")).to_contain_text(message)
+
+
+def test_commas_between_integers_separate_them_in_a_list_with_points(page):
+    labels = list("abcdef")
+    script = (
+        "async ([text, labels]) => (await import('./static/vector.js')).parseVector(text, labels)"
+    )
+    for text in (
+        "0.7, 0.9, 0,0,0,1",
+        "0.7, 0.9, 0,0, 0,1",
+        "0.7,0.9,0,0,\n0,1",
+        "0.7 , 0.9,0,0,0,1,",
+    ):
+        assert page.evaluate(script, [text, labels]) == [0.7, 0.9, 0, 0, 0, 1], text
+    assert page.evaluate(script, ["1, 0,0,0, 0,1", labels]) == [1, 0, 0, 0, 0, 1]
+    search_vector(page, "0.7 0,9")
+    expect(page.locator("#error")).to_contain_text("decimals with a point")
+
+
+@pytest.mark.parametrize("button", ["Search", "Back to my topic"])
+@pytest.mark.parametrize("like", ["0" * 96, "0" * 50], ids=["withdrawn", "truncated"])
+def test_link_to_a_missing_source_can_be_left(page, server, like, button):
+    register_titles(server, Tides=[0, 1, 0])
+    search_conditions(page, server, [], like=like)
+    expect(page.locator("#error")).to_be_visible()
+    page.get_by_role("button", name=button).click()
+    expect_titles(page, "Tides")
+    assert "like" not in page.url
+    expect(page.locator("#error:visible, #outdated:visible")).to_have_count(0)
 
 
 def test_more_like_this_lasts_until_the_topic_changes(page, server):

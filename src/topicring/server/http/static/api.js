@@ -10,7 +10,7 @@ const MESSAGES = {
   invalid_request: "The peer refused this search. Check the topic, the filters and the link.",
 };
 
-// Throws an Error whose message is a sentence for the user.
+// Throws an Error whose message is a sentence for the user, with the peer's `code` if it has one.
 export async function fetchJson(path, body) {
   const headers = { "Content-Type": "application/json" };
   const options = body ? { method: "POST", headers, body: JSON.stringify(body) } : {};
@@ -29,7 +29,8 @@ export async function fetchJson(path, body) {
   }
   if (response.ok && content) return content;
   const message = MESSAGES[content?.error?.code] ?? "The peer failed. Try again, or open another peer.";
-  throw new Error(message, { cause: content?.error?.message ?? `HTTP ${response.status}` });
+  const cause = content?.error?.message ?? `HTTP ${response.status}`;
+  throw Object.assign(new Error(message, { cause }), { code: content?.error?.code });
 }
 
 // An integer that a Number would round stays raw JSON, which JSON.stringify writes unchanged.

@@ -2,17 +2,15 @@
 // text. A peer compares only within a type, so a condition can need one query for each type, and
 // the page then tests the results itself.
 
+import { createDateError, normalizeSign, readBound, readValue } from "./values.js";
 import { NUMBER } from "./vector.js";
 
 const ISO_DATE = /^(\d{4})-\d\d(?!\d)/;
 const YEAR = /^\d{4}$/;
-const PERIOD_START = /^(\d{4}(?:-\d\d)*?)(-01){0,2}(T00)?$/;
-const TRAILING_TIME_ZEROS = /(:00)*(\.0+)?$|(?<=\.\d+)0+$/;
+const DATE_AS_NUMBER = /^\d{6,}$|^\d\d?\.\d{4}$|^\d{4}\.\d\d?$/; // As in 20200601 or 06.2020.
 const EXPONENT_FORM_START = /^-?[1-9](\.\d*)?(e[+-]?\d*)?$/; // As 1 starts 1e-7.
 const YEAR_RANGE = { gte: 1000, lte: 9999 };
 const NUMERIC_TEXT = { gte: "+", lt: ":" }; // It starts with a sign, a point or a digit.
-const DATE_TEXT = { gte: "0", lt: ":" }; // It starts with a digit, unlike "unknown".
-const LAST_CHARACTER = "\u{10ffff}";
 const COMPARISONS = {
   gte: (left, right) => left >= right,
   gt: (left, right) => left > right,
@@ -23,72 +21,55 @@ const COMPARISONS = {
 // `operands` has the user's text for each operator of one field; for `in` and `not_in`, a list.
 // Returns alternatives, each a peer's `condition` and, if that admits too much, `testValue`.
 export function planComparison(operands) {
-  const [shared, asNumber, asText, numberTests, timeTests] = [{}, {}, {}, [], []];
+  const [shared, asNumber, asText, numberTests] = [{}, {}, {}, []];
   let [mayBeNumber, hasNumber, hasDate] = [true, false, false];
+  const prefix = operands.prefix && readValue(operands.prefix);
   for (const [operator, operand] of Object.entries(operands)) {
-    const text = operator in COMPARISONS ? normalizeSign(operand) : operand;
-    if (Array.isArray(text)) {
-      shared[operator] = text.flatMap(listSpellings);
-    } else if (operator === "prefix") {
-      asText.prefix = text;
-      if (/^-?\d*\.?\d*$/.test(text) || EXPONENT_FORM_START.test(text)) hasNumber = true;
+    if (Array.isArray(operand)) {
+      shared[operator] = operand.map(readValue).flatMap(listSpellings);
+      continue;
+    }
+    const { text, isNumber, date } = operator === "prefix" ? {} : readBound(operand);
+    if (operator === "prefix") {
+      asText.prefix = prefix;
+      if (/^-?\d*\.?\d*$/.test(prefix) || EXPONENT_FORM_START.test(prefix)) hasNumber = true;
       else mayBeNumber = false;
-    } else if (NUMBER.test(text)) {
+    } else if (isNumber) {
       hasNumber = true;
       asNumber[operator] = encodeNumber(text);
-      numberTests.push((value) => COMPARISONS[operator](readNumber(value), readNumber(text)));
-    } else if (/^[+-]?\d[\d.]*(,[\d.]+)+$/.test(text)) {
-      throw new Error(`Write “${text}” with a decimal point and without thousands separators.`);
-    } else if (ISO_DATE.test(text)) {
+      numberTests.push((value) => {
+        if (ISO_DATE.test(value) && DATE_AS_NUMBER.test(text)) throw createDateError(text);
+        return COMPARISONS[operator](readNumber(value), readNumber(text));
+      });
+    } else if (date) {
       hasDate = true;
-      const isPeriodEnd = operator === "lte" || operator === "gt";
-      // A stored year, month or day counts as its start, so 2015 is not before 2015-01-01.
-      const bound = isPeriodEnd ? normalizeTime(text) + LAST_CHARACTER
-        : normalizeTime(text).replace(TRAILING_TIME_ZEROS, "").replace(PERIOD_START, "$1");
-      asText[operator] = bound;
-      asNumber[operator] = readNumber(text) + (isPeriodEnd || YEAR.test(bound) ? 0 : 1);
-      if (bound.includes("T")) { // A time has several spellings, so the peer admits the whole day.
-        asText[operator] = bound.split("T")[0] + (operator.startsWith("l") ? LAST_CHARACTER : "");
-        timeTests.push((value) => COMPARISONS[operator](normalizeTime(value), bound));
-      }
+      asText[operator] = { time: text };
+      // A stored year counts as its start, so 2015 is before 2015-06 but not before 2015-01-01.
+      asNumber[operator] = date.year + (operator === "lte" || operator === "gt" || date.startsYear ? 0 : 1);
     } else {
       mayBeNumber = false;
-      asText[operator] = text;
+      asText[operator] = { text };
     }
   }
-  const textAlternative = { condition: { ...(hasDate && DATE_TEXT), ...shared, ...asText } };
-  const textTests = [...timeTests, ...numberTests];
+  const textAlternative = { condition: { ...shared, ...asText } };
   if (numberTests.length) {
     textAlternative.condition = { ...NUMERIC_TEXT, ...textAlternative.condition };
-    if (hasDate) textTests.push((value) => ISO_DATE.test(value) || YEAR.test(value));
-  }
-  if (textTests.length) {
-    textAlternative.testValue = (value) => typeof value === "string" && textTests.every((test) => test(value));
+    textAlternative.testValue = (value) => typeof value === "string" && numberTests.every((test) => test(value));
   }
   if (!(hasNumber || hasDate) || !mayBeNumber) return [textAlternative];
   const numberAlternative = { condition: { ...(hasDate && YEAR_RANGE), ...shared, ...asNumber } };
-  if (operands.prefix) {
-    const isBound = isStorableNumber(operands.prefix) && !EXPONENT_FORM_START.test(operands.prefix);
-    const bound = isBound ? encodeNumber(operands.prefix) : 0;
-    numberAlternative.condition[operands.prefix.startsWith("-") ? "lte" : "gte"] ??= bound;
+  if (prefix) {
+    const isBound = isStorableNumber(prefix) && !EXPONENT_FORM_START.test(prefix);
+    numberAlternative.condition[prefix.startsWith("-") ? "lte" : "gte"] ??= isBound ? encodeNumber(prefix) : 0;
   }
-  if (operands.prefix || hasDate) {
-    const testDigits = (digits) => digits.startsWith(operands.prefix ?? "") && (!hasDate || YEAR.test(digits));
+  if (prefix || hasDate) {
+    const testDigits = (digits) => digits.startsWith(prefix ?? "") && (!hasDate || YEAR.test(digits));
     numberAlternative.testValue = (value) => testDigits(JSON.stringify(value));
   }
   return [numberAlternative, textAlternative];
 }
 
-function normalizeSign(text) {
-  const ascii = text.replace(/[\u2212\u2013]/g, "-");
-  return NUMBER.test(ascii.replaceAll(",", "")) || ISO_DATE.test(ascii) ? ascii : text;
-}
-
-function normalizeTime(text) {
-  return text.replace(" ", "T").replace(/(Z|\+00:00)$/, "");
-}
-
-function listSpellings(text) {
+export function listSpellings(text) {
   if (normalizeSign(text) !== text) return [text, ...listSpellings(normalizeSign(text))];
   if (/^(true|false)$/i.test(text)) return [text, text.toLowerCase() === "true"];
   // A leading zero or plus marks a code, such as 007.

@@ -1,7 +1,8 @@
 // The filter fields of the form, as URL parameters and as a query's `filter`.
 
-import { planComparison } from "./comparisons.js";
+import { listSpellings, planComparison } from "./comparisons.js";
 import { createElement, getElement } from "./format.js";
+import { findAmbiguity, readField, readValue } from "./values.js";
 
 const OPERATORS = {
   in: "is", not_in: "is not", gte: "≥", gt: ">", lte: "≤", lt: "<", prefix: "starts with",
@@ -46,12 +47,13 @@ export function suggestFields(results) {
 // Returns alternatives. A hit qualifies if it passes the `filter` and all `tests` of any.
 export function buildFilter(parameters) {
   const [filter, operandsByField] = [{}, new Map()];
-  const [publisher, prefix] = ["publisher", "prefix"].map((name) => parameters.get(name)?.trim());
-  if (publisher) filter.publisher = publisher;
-  if (prefix) filter.source = { prefix };
-  for (const [field, operator, text] of listConditions(parameters)) {
-    if (!field && !text) continue;
-    if (!field || !text) throw new Error("A condition needs both a field and a value.");
+  const [publisher, prefix] = readFixedInputs(parameters);
+  if (publisher) filter.publisher = readValue(publisher);
+  if (prefix) filter.source = { prefix: readValue(prefix) };
+  for (const [name, operator, text] of listConditions(parameters)) {
+    if (!name && !text) continue;
+    const field = readField(name);
+    if (!name || !text) throw new Error("A condition needs both a field and a value.");
     if (!operandsByField.has(field)) operandsByField.set(field, {});
     const condition = operandsByField.get(field);
     if (operator === "in" || operator === "not_in") {
@@ -74,6 +76,24 @@ export function buildFilter(parameters) {
     }
   }
   return alternatives;
+}
+
+// Returns the values that may be typing mistakes: each is one unless a source passes its `filter`.
+export function listAmbiguities(parameters) {
+  const [publisher, prefix] = readFixedInputs(parameters);
+  const conditions = listConditions(parameters)
+    .filter(([, operator]) => ["in", "not_in", "prefix"].includes(operator))
+    .map(([name, operator, text]) => [`metadata.${readField(name)}`, operator, text]);
+  return [["publisher", "in", publisher], ["source", "prefix", prefix], ...conditions]
+    .map(([key, operator, text]) => ({
+      error: text && findAmbiguity(text),
+      filter: text && { [key]: operator === "prefix" ? { prefix: text } : { in: listSpellings(text) } },
+    }))
+    .filter(({ error }) => error);
+}
+
+function readFixedInputs(parameters) {
+  return ["publisher", "prefix"].map((name) => parameters.get(name)?.trim());
 }
 
 function listConditions(parameters) {

@@ -2,11 +2,11 @@
 
 import { fetchJson } from "./api.js";
 import { copyTable, downloadCsv, downloadJson } from "./export.js";
-import { addCondition, buildFilter, showFilters, suggestFields } from "./filters.js";
+import { addCondition, buildFilter, listAmbiguities, showFilters, suggestFields } from "./filters.js";
 import { formatCount, getElement, showAlert } from "./format.js";
 import { clearAnswer, scrollToAnswer, showAnswer, showFailure, showMissingRanges } from "./results.js";
 import { RingView } from "./ring.js";
-import { MAX_K, fetchAnswer } from "./search.js";
+import { MAX_K, checkAmbiguities, fetchAnswer } from "./search.js";
 import { TopicEditor } from "./topic.js";
 
 const POLL_INTERVAL_MS = 2000;
@@ -33,7 +33,7 @@ function readUrl() {
   return new URLSearchParams(location.hash.slice(1));
 }
 
-// "More like this" lasts until the topic is edited.
+// "More like this" lasts until the topic is edited, or its source is withdrawn.
 function getCurrentLike() {
   return getElement("vector").value === savedTopic ? readUrl().get("like") : null;
 }
@@ -92,11 +92,10 @@ async function runSearch(getParameters, shouldScroll = true) {
     if (!isLatest()) return;
     const query = buildQuery(parameters);
     const alternatives = buildFilter(parameters);
+    const origin = query.like && await fetchOrigin(query.like);
+    await checkAmbiguities(query, listAmbiguities(parameters));
     const startTime = performance.now();
-    const [answer, origin] = await Promise.all([
-      fetchAnswer(query, alternatives),
-      query.like && fetchDescriptor(query.like),
-    ]);
+    const answer = await fetchAnswer(query, alternatives);
     if (!isLatest()) return;
     displayed = { answer, search: String(parameters) };
     showAnswer(answer, {
@@ -114,6 +113,7 @@ async function runSearch(getParameters, shouldScroll = true) {
     showMissingRanges(ringView.getMissingRanges());
   } catch (error) {
     if (!isLatest()) return;
+    if (error.isOriginMissing) savedTopic = null; // The next search is of the topic.
     showFailure(error);
   }
   showProgress(false);
@@ -137,6 +137,15 @@ function fetchDescriptor(id) {
   return fetchJson(`v1/descriptors/${encodeURIComponent(id)}`);
 }
 
+async function fetchOrigin(id) {
+  try {
+    return await fetchDescriptor(id);
+  } catch (error) {
+    // The latter is the id of a damaged link.
+    throw Object.assign(error, { isOriginMissing: ["not_found", "invalid_request"].includes(error.code) });
+  }
+}
+
 // Returns the vector of the descriptor nearest to a random point.
 async function fetchRandomVector({ dimensions, bounds: [low, high] }) {
   const vector = Array.from({ length: dimensions }, () => low + (high - low) * Math.random());
@@ -157,6 +166,7 @@ function connectForm(exchange) {
       return saveSearch(readForm());
     }),
     "search-topic": searchTopic,
+    "leave-origin": searchTopic,
     "add-condition": () => addCondition().focus(),
     copy: () => {
       getElement("copy").textContent = copyTable(displayed.answer) ? "Copied" : "Not copied";

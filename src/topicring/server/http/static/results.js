@@ -29,6 +29,8 @@ export function showFailure(error) {
   getElement("error-message").textContent = error?.message ?? "";
   Object.assign(getElement("error-details"), { hidden: !error?.cause, open: false });
   getElement("error-cause").textContent = error?.cause ?? "";
+  // The notice of an earlier "More like this" has the same button.
+  getElement("leave-origin").hidden = !(error?.isOriginMissing && getElement("origin").hidden);
 }
 
 export function showMissingRanges(ranges) {

@@ -8,6 +8,14 @@ const MAX_PAGE_COUNT = 11;
 const compareHits = (left, right) =>
   left.distance - right.distance || (left.id > right.id) - (left.id < right.id);
 
+// Throws the `error` of an ambiguous value if it is certain that no source passes its `filter`.
+export async function checkAmbiguities(query, ambiguities) {
+  await Promise.all(ambiguities.map(async ({ filter, error }) => {
+    const { results, partial } = await fetchJson("v1/query", { ...query, k: 1, filter });
+    if (!results.length && !partial) throw error;
+  }));
+}
+
 export async function fetchAnswer(query, alternatives) {
   if (alternatives.length === 1 && !alternatives[0].tests.length) {
     return fetchJson("v1/query", { ...query, filter: alternatives[0].filter });

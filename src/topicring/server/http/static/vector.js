@@ -11,7 +11,7 @@ export function parseVector(text, labels) {
     .replace(/\b(np|numpy|torch)\.\w+(?=\()|\b(array|tensor|c)(?=\()/g, "")
     .replaceAll("−", "-");
   if (content.includes("=")) return parsePairs(text, labels);
-  const list = content.replace(/[[\](){}]/g, " ").trim().replace(/\s*,$/, "");
+  const list = removeIndexLabels(content).replace(/[[\](){}]/g, " ").trim().replace(/\s*,$/, "");
   if (hasDecimalComma(list)) throw new Error(DECIMAL_COMMA_MESSAGE);
   const vector = list ? list.split(/\s*,\s*|\s+/).map(parseCoordinate) : [];
   if (vector.length !== labels.length) {
@@ -20,9 +20,27 @@ export function parseVector(text, labels) {
   return vector;
 }
 
-// A comma between two integers separates them only if the list has no other kind of separator.
+// R starts each line with the index of its first number, as in "[9] 0.5".
+function removeIndexLabels(text) {
+  const [start, ...parts] = text.split(/\[(\d+)\]\s+(?=[-+.\d])/);
+  let list = start;
+  for (let index = 0; index < parts.length; index += 2) {
+    if (Number(parts[index]) !== 1 + (list.match(/\S+/g)?.length ?? 0)) {
+      throw new Error(`The index “[${parts[index]}]” does not match the numbers before it. Paste the whole vector.`);
+    }
+    list += ` ${parts[index + 1]}`;
+  }
+  if (/[\])}]\s*[-+.\d]/.test(list)) throw new Error("The topic has a number after a closing bracket.");
+  return list;
+}
+
+// In "0,7 0,9" the commas are decimal. They are separators if every gap has one, and the list
+// has a point or several commas in one word, as "0.7, 0,9" and "1, 0,0,0, 0,1" do.
 function hasDecimalComma(list) {
-  return /(?<![.\d])\d+,\d+(?![.\d])/.test(list) && /[\s;]|,0\d/.test(list.replace(/(\..*,)\r?\n\s*/g, "$1"));
+  const words = list.split(/[\s;]+/);
+  const areSeparators = !/[^\s,]\s+[^\s,]|;/.test(list) && /\.|,\S+,\S/.test(list);
+  const hasPair = words.length > 1 && words.some((word) => /^[+-]?\d+,\d+(e[+-]?\d+)?,?$/i.test(word));
+  return /(?<![.\d])\d+,0\d+(?![.\d])/.test(list) || (hasPair && !areSeparators);
 }
 
 function parsePairs(text, labels) {
