@@ -45,7 +45,7 @@ _ADVICE = {
     r"^[^=]*=([^?]*[,;&|]|.*\s|.*\W(?=publisher=|metadata\.))[\w.]+\s*!?[=<>\u2260\u2264\u2265]": (
         "give each condition its own --filter"
     ),
-    rf"(\W|__){_OPERATOR_WORDS}\W?=|={_OPERATOR_WORDS}[:.(\s]|=\{{": _RANGE_ADVICE,
+    rf"^\w+\.[^=]+(\W|__){_OPERATOR_WORDS}\W?=|={_OPERATOR_WORDS}[:.(\s]|=\{{": _RANGE_ADVICE,
     r"=[\d.-]+(\.\.|\sto\s|\s-\s|\u2013)|=\d{4}[-:]\d{4}$|=\d+\+$": _RANGE_ADVICE,
     r"=.*([,;|]|\s(?-i:OR|AND)\s)|=[\[(]|=\S+\s(or|and)\s\S+$|\[\d*\]=": _IN_ADVICE,
     r"=.*(\*|\D%$)|=%|=/.*/$": 'there are no wildcards, but there is {"KEY": {"prefix": "a"}}',
