@@ -23,7 +23,6 @@ from topicring.model.descriptor import parse_id, validate_publisher
 from topicring.model.errors import ForbiddenError, TopicringError
 from topicring.model.json_text import decode_object
 from topicring.model.source_markers import ALL_SOURCES
-from topicring.trust.names import is_own_publisher, is_within, validate_admitted_name
 
 _DELETION_CHUNK_SIZE = 50_000
 
@@ -192,16 +191,16 @@ def _purge_publisher(client: Client, as_json: bool, publisher: str, is_confirmed
             f"the token is of publisher {claims.publisher!r}; only an administrator token can "
             f"delete the descriptors of {publisher!r}"
         )
-    validate_publisher(publisher)
-    counts = client.count_descriptors()
-    if remaining := {name: count for name, count in counts.items() if is_within(name, publisher)}:
+    remaining = _count_institution_descriptors(client, publisher)
+    count = remaining.pop(publisher)
+    if remaining:
         print_line(
             f"Warning: this keeps the descriptors of {_format_counts(remaining)}. To delete them "
             f"too, run `topicring delete --institution {publisher}` with an administrator token.",
             is_error=True,
         )
     if not is_confirmed:
-        _confirm_purge(f"Delete all {counts.get(publisher, 0):,} descriptors of {publisher}?")
+        _confirm_purge(f"Delete all {count:,} descriptors of {publisher}?")
     deleted_count = _delete_published(client, publisher)
     if as_json:
         print_json({"deleted_count": deleted_count, "remaining_publishers": remaining})
@@ -210,14 +209,9 @@ def _purge_publisher(client: Client, as_json: bool, publisher: str, is_confirmed
 
 
 def _purge_institution(client: Client, as_json: bool, institution: str, is_confirmed: bool) -> None:
-    validate_admitted_name(institution)
     if not read_claims(click.get_current_context().params["token"]).is_administrator:
         raise ForbiddenError("--institution needs an administrator token")
-    counts = {institution: 0} | {
-        name: count
-        for name, count in client.count_descriptors().items()
-        if is_own_publisher(name, institution)
-    }
+    counts = _count_institution_descriptors(client, institution)
     if not is_confirmed:
         _confirm_purge(f"Delete all descriptors of {_format_counts(counts)}?")
     deleted = {name: _delete_published(client, name) for name in counts}
@@ -225,6 +219,15 @@ def _purge_institution(client: Client, as_json: bool, institution: str, is_confi
         print_json({"deleted_count": sum(deleted.values()), "publishers": deleted})
     else:
         print_line(f"Deleted: {sum(deleted.values())}, of {_format_counts(deleted)}.")
+
+
+def _count_institution_descriptors(client: Client, institution: str) -> dict[str, int]:
+    """Return the counts of the publisher `institution`, and of each NAME@`institution`."""
+    validate_publisher(institution)
+    counts = client.count_descriptors().items()
+    return {institution: 0} | {
+        name: count for name, count in counts if f"@{name}".endswith(f"@{institution}")
+    }
 
 
 def _format_counts(counts: dict[str, int]) -> str:

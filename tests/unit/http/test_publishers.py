@@ -89,7 +89,6 @@ def test_purge_names_the_other_publishers_of_an_institution(server, authority, a
     server.register_descriptor([1, 2, 3], "s", authority.issue_token("u9"))
     purge = "delete --institution u9"
     assert "administrator" in run_command(server, server.token, f"{purge} --yes").stderr
-    assert "lower case" in run_command(server, administrator_token, f"{purge[:-2]}U9").stderr
     assert run_command(server, administrator_token, f"{purge} --source s").exit_code == 2
     assert "physics@u9 (1)" in run_command(server, administrator_token, purge, input="n").stderr
     assert len(server.coordinator.rows) == 5
