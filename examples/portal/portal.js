@@ -5,10 +5,12 @@ import http from "node:http";
 import https from "node:https";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
+import { TLSSocket } from "node:tls";
 import createClient from "openapi-fetch";
 
 /** @import { components, paths } from "./schema.js" */
 
+const CONNECTION_ID_HEADER = "topicring-connection";
 const MAX_ATTEMPTS = 4;
 const MAX_DIMENSIONS = 32;
 const REQUEST_TIMEOUT_MS = 300_000;
@@ -97,7 +99,7 @@ async function sendWrite(source, field, cancel, send) {
     if (data && data[field] !== undefined) return data;
     if (attempt === MAX_ATTEMPTS || (response && !RETRYABLE_STATUSES.includes(response.status))) {
       // A key from a fast clock cannot be cancelled yet. Without a proxy, it has no other copy.
-      const isOnlyCopy = attempt === 1 && response && isDirect(response.headers);
+      const isOnlyCopy = attempt === 1 && response?.headers.has(CONNECTION_ID_HEADER);
       const isRefused = isOnlyCopy && Object(error).error?.code === "clock_skew";
       if (!isRefused) unknownWrites.add({ source, cancel: () => cancel(headers["Idempotency-Key"]) });
       const suffix = await cancelWrites(source).then(() => "", (cause) => `; ${cause.message}`);
@@ -169,24 +171,32 @@ function createHeaders() {
   };
 }
 
-/** @param {Headers} headers Of a response. */
-function isDirect(headers) {
-  return headers.has("Topicring-Direct") && !headers.has("Server") && !headers.has("Via");
+/**
+ * Returns the id that a peer gives this connection, unless a proxy is in between.
+ * @param {import("node:net").Socket} socket
+ */
+function computeConnectionId(socket) {
+  const ends = [socket.localAddress, socket.localPort, socket.remoteAddress, socket.remotePort].join(" ");
+  const binding = socket instanceof TLSSocket && (socket.isSessionReused() ? socket.getPeerFinished() : socket.getFinished());
+  return createHash("sha256").update(binding || ends).digest("hex");
 }
 
 /**
- * Replaces fetch, which refuses the `Connection` value by which a peer detects a direct request.
+ * Replaces fetch, which hides the socket. The response keeps the connection id only if it is this socket's.
  * It follows no redirect: the GET after a 301 or 302 would look like a successful write.
  * @param {Request} request
  */
 async function sendRequest(request) {
   const { url, method } = request;
-  const headers = { ...Object.fromEntries(request.headers), Connection: "keep-alive, topicring-direct" };
+  const headers = Object.fromEntries(request.headers);
   const options = { method, headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
   const body = await request.text();
   /** @type {http.IncomingMessage} */
   const message = await new Promise((resolve, reject) =>
     (url.startsWith("https:") ? https : http).request(url, options, resolve).on("error", reject).end(body));
+  if (message.headers[CONNECTION_ID_HEADER] !== computeConnectionId(message.socket)) {
+    delete message.headers[CONNECTION_ID_HEADER];
+  }
   return new Response((await text(message)) || null, {
     status: message.statusCode,
     headers: /** @type {Record<string, string>} */ (message.headers),

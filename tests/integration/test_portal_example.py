@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import ssl
 import subprocess
 import urllib.request
 from pathlib import Path
@@ -10,8 +11,10 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from tests.unit.client.test_clients import write_self_signed_certificate
 from tests.unit.http.conftest import authority, server, verifier
 from tests.unit.http.fake_peer import FakePeer, create_intervals, serve_peer
+from tests.unit.http.relay import serve_relay
 from topicring import Client, ClockSkewError, LocalCluster, OutcomeUnknownError, RequestExpiredError
 from topicring.model.manifest import Manifest
 from topicring.model.request_id import compute_guard_key
@@ -155,23 +158,34 @@ def test_started_deletion_is_cancelled_for_each_descriptor_of_its_source(server,
 
 
 @pytest.mark.parametrize("is_direct", [True, False])
-def test_key_from_a_fast_clock_blocks_its_source_only_behind_a_proxy(
-    server, monkeypatch, is_direct
+def test_key_from_a_fast_clock_blocks_its_source_only_behind_a_proxy(server, is_direct):
+    server.coordinator.row_errors = [ClockSkewError("ahead")]
+    server.coordinator.cancel_request = AsyncMock(return_value=[ClockSkewError("ahead")])
+    with serve_relay(server.port) as port:
+        url = server.url if is_direct else f"http://127.0.0.1:{port}"
+        assert publish_dataset(url, server.token, retry_token=server.token) == is_direct
+    assert server.coordinator.cancel_request.call_count == (0 if is_direct else 2)
+
+
+def test_refusal_is_final_on_a_new_and_a_resumed_tls_session(
+    authority, verifier, tmp_path, monkeypatch
 ):
-    if not is_direct:
-        monkeypatch.setattr("topicring.server.http.responses._JSON_HEADERS", (("Via", "proxy"),))
-    server.coordinator.row_errors = [ClockSkewError("ahead")]
-    server.coordinator.cancel_request = AsyncMock(return_value=[ClockSkewError("ahead")])
-    assert publish_dataset(server.url, server.token, retry_token=server.token) == is_direct
-
-
-def test_key_from_a_fast_clock_blocks_its_source_if_the_proxy_adds_no_header(server, monkeypatch):
-    # Equivalent to a proxy that only rewrites `Connection`, such as HAProxy by default.
-    monkeypatch.setattr("topicring.server.http.server.DIRECT_CONNECTION", "rewritten")
-    server.coordinator.row_errors = [ClockSkewError("ahead")]
-    server.coordinator.cancel_request = AsyncMock(return_value=[ClockSkewError("ahead")])
-    assert not publish_dataset(server.url, server.token, retry_token=server.token)
-    assert server.coordinator.cancel_request.call_count == 2
+    write_self_signed_certificate(path := tmp_path / "localhost.pem")
+    monkeypatch.setenv("NODE_EXTRA_CA_CERTS", str(path))
+    context, peer = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), FakePeer(authority.manifest)
+    context.load_cert_chain(path)
+    peer.coordinator.row_errors = [ClockSkewError("ahead")] * 2
+    program = """
+        (await import("node:https")).globalAgent.keepAlive = false;
+        const { publishDataset } = await import("./portal.js");
+        for (const source of "ab") {
+          await publishDataset({ source, vector: [1, 2, 3] }).catch(() => null);
+        }
+    """
+    with serve_peer(peer, verifier, context) as port:
+        assert run_program(program, f"https://localhost:{port}", authority.issue_token("alice"))
+    assert context.session_stats()["hits"] == 1
+    assert not peer.coordinator.row_errors and not peer.coordinator.cancelled
 
 
 def test_write_with_an_expired_token_is_cancelled_with_the_next(authority, server):

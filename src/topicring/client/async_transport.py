@@ -5,8 +5,10 @@ import math
 from collections import defaultdict
 from ssl import SSLContext
 from types import SimpleNamespace
+from typing import cast
 
 import aiohttp
+from aiohttp.connector import Connection
 
 from topicring.client.effects import (
     CONNECT_TIMEOUT,
@@ -15,8 +17,8 @@ from topicring.client.effects import (
     Reply,
     TransportFailure,
     check_picklable,
-    is_direct_response,
 )
+from topicring.model.connection_id import CONNECTION_ID_HEADER, compute_connection_id
 from topicring.model.errors import InvalidRequestError
 
 # Further requests wait for a connection. For each peer, so that a silent one cannot block failover.
@@ -74,6 +76,7 @@ class AsyncTransport:
                 connector=aiohttp.TCPConnector(ssl=self._ssl_context or True, limit=0),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 trace_configs=[tracing],
+                response_class=_Response,
             )
         elif loop is not self._loop:
             raise InvalidRequestError(
@@ -104,10 +107,24 @@ async def _exchange_messages(session: aiohttp.ClientSession, request: HttpReques
             ) as response,
         ):
             retry_after = response.headers.get("Retry-After", "")
-            is_direct = is_direct_response(response.headers)
+            is_direct = cast(_Response, response).is_direct
             return HttpResponse(response.status, await response.read(), retry_after, is_direct)
     except (aiohttp.ClientError, OSError) as error:
         return TransportFailure(error, may_have_arrived=attempt.is_sent)
+
+
+class _Response(aiohttp.ClientResponse):
+    """Inspects its connection, which aiohttp releases before it returns a short response."""
+
+    is_direct = False
+
+    async def start(self, connection: Connection) -> aiohttp.ClientResponse:
+        names, transport = ("ssl_object", "sockname", "peername"), connection.transport
+        tls, *addresses = map(transport.get_extra_info, names) if transport else [None] * 3
+        await super().start(connection)
+        if (peer_id := self.headers.get(CONNECTION_ID_HEADER)) and all(addresses):
+            self.is_direct = peer_id == compute_connection_id(tls, *addresses)
+        return self
 
 
 class _Attempt:

@@ -4,12 +4,10 @@ A procedure is a generator. It yields an `HttpRequest` and is sent the reply, or
 of seconds to sleep and is sent None.
 """
 
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Generator
 from typing import TypeVar
 
 from msgspec import Struct
-
-from topicring.model.api import DIRECT_HEADER
 
 T = TypeVar("T")
 
@@ -37,7 +35,8 @@ class HttpResponse(Struct, frozen=True):
     status: int
     body: bytes
     retry_after: str = ""
-    is_direct: bool = True  # The peer confirmed that no HTTP proxy forwarded the request.
+    # The peer named the client's own connection, so no proxy sent a copy. Never set with a 200.
+    is_direct: bool = True
 
 
 class TransportFailure(Struct, frozen=True):
@@ -47,12 +46,6 @@ class TransportFailure(Struct, frozen=True):
 
 Reply = HttpResponse | TransportFailure
 Procedure = Generator[HttpRequest | float, Reply | None, T]
-
-
-def is_direct_response(header_names: Iterable[str]) -> bool:
-    """No peer sends `Server` or `Via`, so they reveal a proxy that has forwarded `Connection`."""
-    names = set(map(str.lower, header_names))
-    return DIRECT_HEADER.lower() in names and names.isdisjoint(("server", "via"))
 
 
 def check_picklable(ssl_context: object) -> None:

@@ -18,7 +18,6 @@ from topicring.model import error_texts
 from topicring.model.api import (
     DEFAULT_READ_TIMEOUT,
     DEFAULT_WRITE_TIMEOUT,
-    DIRECT_CONNECTION,
     MAX_TIMEOUT,
     ErrorResponse,
     RegisterRequest,
@@ -160,11 +159,7 @@ class Session:
         self.check_write_access()
         if idempotency_key is None:
             idempotency_key = format_request_id(generate_request_id(time.time(), self.rng))
-        return {
-            "Authorization": f"Bearer {self._token}",
-            "Idempotency-Key": idempotency_key,
-            "Connection": DIRECT_CONNECTION,
-        }
+        return {"Authorization": f"Bearer {self._token}", "Idempotency-Key": idempotency_key}
 
 
 class Call:

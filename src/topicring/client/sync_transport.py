@@ -7,6 +7,7 @@ import selectors
 import ssl
 import threading
 import time
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from topicring.client.dialing import Resolver, Selector, abort_socket, connect_socket
@@ -17,8 +18,8 @@ from topicring.client.effects import (
     Reply,
     TransportFailure,
     check_picklable,
-    is_direct_response,
 )
+from topicring.model.connection_id import CONNECTION_ID_HEADER, compute_connection_id
 
 MAX_IDLE_CONNECTIONS = 32
 
@@ -27,19 +28,25 @@ class _IncompleteRequestError(OSError):
     """The request was not sent whole, so no peer has acted on it."""
 
 
+class _Connection(NamedTuple):
+    url: str
+    http: http.client.HTTPConnection
+    id: str
+
+
 class _Pool:
     """The idle connections of one process."""
 
     def __init__(self) -> None:
         self.process_id = os.getpid()
         self.lock = threading.Lock()
-        self.idle: list[tuple[str, http.client.HTTPConnection]] = []  # By URL, oldest first.
+        self.idle: list[_Connection] = []  # Oldest first.
         self.resolver = Resolver()
 
     def close_connections(self) -> None:
         with contextlib.suppress(IndexError):
             while True:
-                self.idle.pop()[1].close()
+                self.idle.pop().http.close()
 
 
 class SyncTransport:
@@ -60,19 +67,19 @@ class SyncTransport:
             connection = _take_connection(pool, request.url) or self._open_connection(request)
         except (OSError, UnicodeError) as error:
             return TransportFailure(error, may_have_arrived=False)
-        connected_socket = connection.sock
+        connected_socket = connection.http.sock
         try:
             response = _exchange_messages(connection, request, deadline)
         except BaseException as error:
             abort_socket(connected_socket)
-            connection.close()
+            connection.http.close()
             if isinstance(error, OSError | http.client.HTTPException):
                 return TransportFailure(error, not isinstance(error, _IncompleteRequestError))
             raise
         with pool.lock:
-            pool.idle.append((request.url, connection))
+            pool.idle.append(connection)
             if len(pool.idle) > MAX_IDLE_CONNECTIONS:
-                pool.idle.pop(0)[1].close()
+                pool.idle.pop(0).http.close()
         return response
 
     def close(self) -> None:
@@ -87,7 +94,7 @@ class SyncTransport:
             pool.close_connections()
         return self._pool
 
-    def _open_connection(self, request: HttpRequest) -> http.client.HTTPConnection:
+    def _open_connection(self, request: HttpRequest) -> _Connection:
         parts = urlsplit(request.url)
         if parts.scheme == "https":
             context = self._active_context = self._active_context or ssl.create_default_context()
@@ -101,20 +108,24 @@ class SyncTransport:
         deadline = time.monotonic() + min(request.timeout, CONNECT_TIMEOUT)
         addresses = self._pool.resolver.resolve_name(host, connection.port, deadline)
         connected = connect_socket(addresses, deadline)
-        connection.sock = (
-            context.wrap_socket(connected, server_hostname=host) if context else connected
-        )
-        return connection
+        try:
+            ends = connected.getsockname(), connected.getpeername()
+        except OSError:
+            connected.close()
+            raise
+        tls = context.wrap_socket(connected, server_hostname=host) if context else None
+        connection.sock = tls or connected
+        return _Connection(request.url, connection, compute_connection_id(tls, *ends))
 
 
-def _take_connection(pool: _Pool, url: str) -> http.client.HTTPConnection | None:
+def _take_connection(pool: _Pool, url: str) -> _Connection | None:
     with pool.lock:
         for index in reversed(range(len(pool.idle))):
-            if pool.idle[index][0] == url:
-                connection = pool.idle.pop(index)[1]
-                if _is_reusable(connection):
+            if pool.idle[index].url == url:
+                connection = pool.idle.pop(index)
+                if _is_reusable(connection.http):
                     return connection
-                connection.close()
+                connection.http.close()
     return None
 
 
@@ -127,10 +138,8 @@ def _is_reusable(connection: http.client.HTTPConnection) -> bool:
         return not selector.select(0)
 
 
-def _exchange_messages(
-    connection: http.client.HTTPConnection, request: HttpRequest, deadline: float
-) -> HttpResponse:
-    connected_socket = connection.sock
+def _exchange_messages(pooled: _Connection, request: HttpRequest, deadline: float) -> HttpResponse:
+    connection, connected_socket = pooled.http, pooled.http.sock
 
     def apply_deadline() -> None:
         # A socket's timeout holds for each system call, not for the whole exchange.
@@ -161,5 +170,5 @@ def _exchange_messages(
         if response.length:
             raise http.client.IncompleteRead(b"".join(chunks), response.length)
         retry_after = response.getheader("Retry-After", "")
-        is_direct = is_direct_response(response.headers)
+        is_direct = response.getheader(CONNECTION_ID_HEADER) == pooled.id
         return HttpResponse(response.status, b"".join(chunks), retry_after, is_direct)

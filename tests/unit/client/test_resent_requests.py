@@ -1,11 +1,13 @@
 """Behind a proxy, a refusal counts only if every copy of the request gets it."""
 
+import functools
+import hashlib
 import json
+import ssl
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
-from tests.unit.client.test_clients import client_type
+from tests.unit.client.test_clients import client_type, write_self_signed_certificate
 from tests.unit.client.test_retry import ScriptedShell
 from tests.unit.client.test_write_outcomes import (
     create_id_response,
@@ -13,11 +15,14 @@ from tests.unit.client.test_write_outcomes import (
     proxied_server,
     settle_writes,
 )
+from tests.unit.http.fake_peer import FakePeer, serve_peer
+from tests.unit.http.relay import serve_relay
 from topicring import BulkWriteError, Client
 from topicring.client.effects import HttpResponse
-from topicring.model import api, errors
+from topicring.model import errors
+from topicring.model.connection_id import compute_connection_id
 from topicring.model.manifest import Manifest
-from topicring.server.http import responses
+from topicring.server.http import connections, responses
 from topicring.trust.authority import Authority
 from topicring.trust.revocation import RevocationList
 
@@ -29,36 +34,54 @@ def create_forwarded_error(error_type, message):
     return HttpResponse(error_type.http_status, body, is_direct=False)
 
 
-@pytest.mark.parametrize(
-    "server_fixture",
-    [
-        "proxied_server",
-        pytest.param(
-            "server", marks=mark_open_bug("the proxy changes no header", match="^token .* revoked")
-        ),
-    ],
-)
 def test_revocation_between_two_copies_gives_an_unknown_outcome(
-    request, server_fixture, authority, verifier, monkeypatch
+    client_type, server, authority, verifier, monkeypatch
 ):
-    server = request.getfixturevalue(server_fixture)
     token = authority.issue_token("alice")
     revocations = RevocationList(token_ids=frozenset([authority.decode_token(token).token_id]))
-
-    def send_twice(request):
-        send_request(request)
-        monkeypatch.setattr(verifier, "revocations", revocations)
-        return send_request(request)
-
-    with Client(server.url, token) as client:
-        send_request = client._transport.send_request
-        monkeypatch.setattr(client._transport, "send_request", send_twice)
-        with pytest.raises(errors.OutcomeUnknownError, match="is revoked") as raised:
-            client.register([1, 2, 3], "s")
-        assert isinstance(raised.value.__cause__, errors.UnauthenticatedError)
-        with pytest.raises(errors.UnauthenticatedError):
-            client.register([1, 2, 3], "other")
+    revoke_token = functools.partial(monkeypatch.setattr, verifier, "revocations", revocations)
+    with (
+        serve_relay(server.port, before_resend=revoke_token) as port,
+        client_type(f"http://127.0.0.1:{port}", token) as client,
+        pytest.raises(errors.OutcomeUnknownError, match="is revoked") as raised,
+    ):
+        client.register([1, 2, 3], "s")
+    assert isinstance(raised.value.__cause__, errors.UnauthenticatedError)
     assert len(server.coordinator.rows) == 1
+    with client_type(server.url, token) as client, pytest.raises(errors.UnauthenticatedError):
+        client.register([1, 2, 3], "other")
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+@pytest.mark.parametrize("route", ["direct", "tunnel", "proxy"])
+def test_refusal_over_tls_is_proof_unless_a_proxy_ends_the_session(
+    client_type, authority, verifier, tmp_path, route, version
+):
+    write_self_signed_certificate(path := tmp_path / "localhost.pem")
+    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server_context.load_cert_chain(path)
+    client_context = ssl.create_default_context(cafile=path)
+    contexts = server_context, client_context
+    server_context.maximum_version = version
+    token = authority.issue_token("alice", lifetime=0)
+    expected_error = errors.OutcomeUnknownError if route == "proxy" else errors.UnauthenticatedError
+    with (
+        serve_peer(FakePeer(authority.manifest), verifier, server_context) as peer_port,
+        serve_relay(peer_port, tls_contexts=contexts if route == "proxy" else None) as relay_port,
+    ):
+        url = f"https://localhost:{peer_port if route == 'direct' else relay_port}"
+        with (
+            client_type(url, token, ssl_context=client_context) as client,
+            pytest.raises(expected_error, match="expired"),
+        ):
+            client.register([1, 2, 3], "s")
+
+
+def test_listener_on_all_ipv6_interfaces_computes_the_id_of_an_ipv4_client():
+    mapped_ends = ("::ffff:127.0.0.1", 50_000, 0, 0), ("::ffff:127.0.0.1", 7400, 0, 0)
+    connection_id = compute_connection_id(None, ("127.0.0.1", 50_000), ("127.0.0.1", 7400))
+    assert connection_id == compute_connection_id(None, *mapped_ends)
+    assert connection_id == hashlib.sha256(b"127.0.0.1 50000 127.0.0.1 7400").hexdigest()
 
 
 def test_token_that_has_just_expired_gives_an_unknown_outcome(
@@ -109,18 +132,10 @@ def test_absent_kept_descriptor_is_a_refusal_only_for_the_first_copy(suffix):
         delete_source(ScriptedShell(refusal, create_id_response()))
 
 
-@pytest.mark.parametrize(
-    "name", ["Accept", "Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Proto", "X-Real-IP"]
-)
-def test_forwarded_connection_header_is_not_confirmed(server, name):
-    headers = {"Connection": api.DIRECT_CONNECTION, name: "127.0.0.1"}
-    response = server.send_request("DELETE", f"/v1/descriptors/{'0' * 96}", headers=headers)
-    assert (api.DIRECT_HEADER in response.headers) == (name == "Accept")
-
-
-@pytest.mark.parametrize("name", ["Server", "Via"])
-def test_confirmation_that_passed_a_proxy_is_ignored(client_type, server, monkeypatch, name):
-    monkeypatch.setattr(responses, "_JSON_HEADERS", (*responses._JSON_HEADERS, (name, "proxy")))
+def test_confirmation_of_release_0_5_proves_nothing(client_type, server, monkeypatch):
+    headers = (*responses._JSON_HEADERS, ("Topicring-Direct", "true"))
+    monkeypatch.setattr(responses, "_JSON_HEADERS", headers)
+    monkeypatch.setattr(connections, "compute_connection_id", lambda *_: "")
     server.coordinator.error = errors.RequestExpiredError("too old")
     with client_type(server.url, server.token) as client, pytest.raises(errors.OutcomeUnknownError):
         client.delete("0" * 96)

@@ -19,6 +19,7 @@ from topicring import AsyncClient, BulkWriteError, Client, PartialDeletionError
 from topicring.client import bulk, procedures, settlement, source_deletion
 from topicring.client.effects import HttpResponse
 from topicring.model import errors
+from topicring.server.http import connections
 from topicring.server.http.server import HttpServer
 
 __all__ = ["client", "client_type"]
@@ -54,14 +55,8 @@ def delete_source(shell):
 
 @pytest.fixture
 def proxied_server(server, monkeypatch):
-    """Rewrites the `Connection` header, as an HTTP proxy does."""
-    read_head = HttpServer._read_head
-
-    def read_forwarded_head(self, call):
-        call.request.headers.pop(b"connection", None)
-        read_head(self, call)
-
-    monkeypatch.setattr(HttpServer, "_read_head", read_forwarded_head)
+    """Reports the id of another connection, as a peer behind a proxy does."""
+    monkeypatch.setattr(connections, "compute_connection_id", lambda *_: "of the proxy")
     return server
 
 

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from typing import cast
 
 from topicring.model.api import MAX_BODY_BYTES
+from topicring.model.connection_id import compute_connection_id
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.tasks import Signal
 from topicring.server.http.parsing import Request, RequestParser
@@ -53,6 +54,7 @@ class Connection(asyncio.Protocol):
 
     def __init__(self, manager: "ConnectionManager") -> None:
         self.remote_address = self.local_address = ""
+        self._connection_id = ""
         self._manager = manager
         self._loop = manager.loop
         self._parser = RequestParser()
@@ -141,8 +143,9 @@ class Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         if address := transport.get_extra_info("peername"):
-            self.remote_address = address[0]
-            self.local_address = transport.get_extra_info("sockname")[0]
+            own_address, tls = map(transport.get_extra_info, ("sockname", "ssl_object"))
+            self.remote_address, self.local_address = address[0], own_address[0]
+            self._connection_id = compute_connection_id(tls, address, own_address)
         self._idle_timer = self._loop.call_later(KEEPALIVE_TIMEOUT, self._check_idle_time)
         self._manager.add_connection(self)
 
@@ -251,7 +254,9 @@ class Connection(asyncio.Protocol):
         # After `Expect`, the next bytes may be either the refused body or another request.
         if not request.is_complete and (request.expects_continue() or self._parser.failure):
             request.is_keep_alive = False
-        return format_head(response, request.version, request.is_keep_alive)
+        may_refuse_write = response.status != 200 and b"idempotency-key" in request.headers
+        connection_id = self._connection_id if may_refuse_write else ""
+        return format_head(response, request.version, request.is_keep_alive, connection_id)
 
     def _finish_request(self, request: Request) -> None:
         self._request, self._idle_since = None, self._loop.time()

@@ -13,6 +13,7 @@ import msgspec
 from topicring.curve.interval import KEY_BYTES, Interval
 from topicring.model.api import ErrorDetail, ErrorResponse, QueryStats
 from topicring.model.batch import DescriptorBatch
+from topicring.model.connection_id import CONNECTION_ID_HEADER
 from topicring.model.errors import OverloadedError, TopicringError, UnauthenticatedError
 from topicring.replica.messages import RawHit
 from topicring.server.views import describe_interval
@@ -33,9 +34,13 @@ class Response(msgspec.Struct, frozen=True, gc=False):
     headers: Headers = _JSON_HEADERS  # Sent verbatim, so never derived from a request.
 
 
-def format_head(response: Response, version: str, is_keep_alive: bool) -> bytes:
-    """`version` is the request's."""
+def format_head(
+    response: Response, version: str, is_keep_alive: bool, connection_id: str = ""
+) -> bytes:
+    """Return the status line and the headers. `version` is the request's."""
     head = _format_fixed_fields(response.status, response.headers, version, is_keep_alive)
+    if connection_id:
+        head += f"{CONNECTION_ID_HEADER}: {connection_id}\r\n".encode()
     date = _format_date(int(time.time()))
     if response.status == 204:
         return b"%bDate: %b\r\n\r\n" % (head, date)

@@ -10,8 +10,6 @@ from topicring.model import error_texts
 from topicring.model.api import (
     DEFAULT_READ_TIMEOUT,
     DEFAULT_WRITE_TIMEOUT,
-    DIRECT_CONNECTION,
-    DIRECT_HEADER,
 )
 from topicring.model.errors import (
     InvalidRequestError,
@@ -56,7 +54,6 @@ logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT = 2.0
 _EMPTY_BODIES = (b"", b"{}", b"null")  # Some libraries send one with every request.
-_PROXY_HEADER_PREFIXES = (b"forwarded", b"via", b"x-forwarded-", b"x-real-ip")
 
 
 class HttpServer:
@@ -78,7 +75,6 @@ class HttpServer:
         self._cors = CorsPolicy(cors_origins) if cors_origins else None
         self._host, self.port = parse_address(listen_address)
         self._ssl_context = ssl_context
-        self._is_behind_tls_proxy = is_behind_tls_proxy
         self._is_encrypted = ssl_context is not None or is_behind_tls_proxy
         self._metrics = metrics = Metrics(peer)
         self._budget = TransferBudget(peer.runtime)
@@ -230,20 +226,9 @@ class HttpServer:
             logger.error("operation %s failed", call.operation.name, exc_info=outcome)
             error_type = OutcomeUnknownError if call.operation.kind == "write" else TopicringError
             response = self._report_error(error_type("internal error; see the peer's log"))
-        if call.operation.kind == "write" and self._is_direct(call.request):
-            headers = *response.headers, (DIRECT_HEADER, "true")
-            response = Response(response.body, response.status, headers)
         if self._cors:
             return self._cors.add_headers(response, call.request, call.operation)
         return response
-
-    def _is_direct(self, request: Request) -> bool:
-        """A proxy that is set up for WebSockets may forward `Connection` unchanged."""
-        return (
-            request.get_header(b"connection") == DIRECT_CONNECTION
-            and not self._is_behind_tls_proxy
-            and not any(name.startswith(_PROXY_HEADER_PREFIXES) for name in request.headers)
-        )
 
     async def _send_large_response(self, call: Call, response: Response) -> None:
         # 429 promises that nothing was written, so the response to a write is always sent.

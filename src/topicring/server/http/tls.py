@@ -117,7 +117,7 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         self._tcp.resume_reading()
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
-        return self._tcp.get_extra_info(name, default)
+        return self._tls if name == "ssl_object" else self._tcp.get_extra_info(name, default)
 
     def get_write_buffer_size(self) -> int:
         return self._tcp.get_write_buffer_size()
