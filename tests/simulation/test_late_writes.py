@@ -5,7 +5,6 @@ from unittest import mock
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.script import define_script_test, run_script
 from topicring.coordinator.writes import SupersededError
 from topicring.model.batch import build_batch
@@ -45,6 +44,10 @@ class Writer:
         deletion = coordinator.delete([self.key], None, self.request_id, timeout, is_abandoned)
         return (await self.node.process.run(deletion))[0]
 
+    async def cancel_request(self, node):
+        cancellation = node.peer.coordinator.cancel_request([self.key], self.request_id, 5.0)
+        return await node.process.run(cancellation)
+
     def is_applied(self):
         return self.request_id + b"d" in self.leader.replica.state.history.records
 
@@ -70,38 +73,54 @@ async def test_leader_starts_no_write_that_the_network_delayed(controller):
     assert not writer.is_applied()
 
 
+async def delay_deletion(controller, writer, clock_errors, *, has_replied=False):
+    """Let a deletion time out in the network, while the nodes in `clock_errors` have those."""
+    await writer.delete_key()  # Opens the link.
+    for node, clock_error in clock_errors.items():
+        node.host.wall_clock_error = clock_error
+    await asyncio.sleep(5.0)
+    if has_replied:
+        await writer.delete_key()
+    writer.renew_request_id()
+    with controller.degrade_interface(writer.node.host, extra_delay=2.0):
+        assert isinstance(await writer.delete_key(timeout=0.5), OutcomeUnknownError)
+
+
+async def wait_for_delayed_deletion(nodes):
+    await asyncio.sleep(5.0)
+    for node in nodes:
+        node.host.synchronize_wall_clock()
+
+
 @pytest.mark.parametrize(
-    "fault",
-    [
-        "fast entry peer",
-        "slow leader",
-        "slow voters that have replied",
-        "slow voters",
-        pytest.param(
-            "voters that are slow by the delay",
-            marks=mark_open_bug("the delay cancels the offset"),
-        ),
-    ],
+    "fault", ["fast entry peer", "slow leader", "slow voters that have replied", "slow voters"]
 )
 def test_wrong_clocks_do_not_extend_the_deadline(fault):
     async def script(controller):
         writer = Writer(controller)
-        await writer.delete_key()  # Opens the link.
         voters = controller.get_voters(controller.get_group_ids()[0])
         nodes = {"fast entry peer": [writer.node], "slow leader": voters[:1]}.get(fault, voters)
-        lag = 2 if fault.endswith("delay") else 20
-        for node in nodes:
-            node.host.wall_clock_error = 20 if node is writer.node else -lag
-        await asyncio.sleep(5.0)
-        if fault.endswith("replied"):
-            await writer.delete_key()
-        writer.renew_request_id()
-        with controller.degrade_interface(writer.node.host, extra_delay=2.0):
-            assert isinstance(await writer.delete_key(timeout=0.5), OutcomeUnknownError)
-        await asyncio.sleep(5.0)
-        for node in nodes:
-            node.host.synchronize_wall_clock()
-        assert not writer.is_applied(), "open bug"
+        clock_errors = {node: 20 if node is writer.node else -20 for node in nodes}
+        await delay_deletion(controller, writer, clock_errors, has_replied="replied" in fault)
+        await wait_for_delayed_deletion(nodes)
+        assert not writer.is_applied()
+
+    run_script(script, (5, 5))
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_write_that_is_delayed_by_the_voters_clock_error_applies_unless_cancelled(is_cancelled):
+    """To the leader, it equals a punctual write from an entry peer whose clock is as slow."""
+
+    async def script(controller):
+        writer = Writer(controller)
+        voters = controller.get_voters(controller.get_group_ids()[0])
+        await delay_deletion(controller, writer, dict.fromkeys(voters, -2))
+        if is_cancelled:
+            assert await writer.cancel_request(writer.leader) == [None]
+        await wait_for_delayed_deletion(voters)
+        expected_outcome = None if is_cancelled else RowOutcome.CONFLICT  # It has taken effect.
+        assert await writer.cancel_request(writer.leader) == [expected_outcome]
 
     run_script(script, (5, 5))
 
@@ -119,14 +138,21 @@ async def test_held_registration_does_not_undo_later_requests(controller):
     assert [bool(write.attempt_starts) for write in held.writes] == [False, False, True]
 
 
-@mark_open_bug("a key within its timeout cannot be told from a slow clock's")
-@define_script_test(5, 5)
-async def test_briefly_held_deletion_does_not_undo_a_later_registration(controller):
-    client, writer = controller.client, Writer(controller)
-    held = client.create_deletion(client.history.keys[:1], None)
-    await asyncio.sleep(5.0)
-    await controller.update_key(client.history.keys[0], writer.node)
-    assert not await client.send_write(held, node=writer.node), "open bug"
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_briefly_held_deletion_undoes_a_later_registration_unless_cancelled(is_cancelled):
+    """Within its timeout, it equals a new deletion from a client with a slow clock."""
+
+    async def script(controller):
+        client, node = controller.client, Writer(controller).node
+        held = client.create_deletion([key := client.history.keys[0]], None)
+        await asyncio.sleep(5.0)
+        if is_cancelled:
+            assert await client.cancel_write(held, None)
+        await controller.update_key(key, node)
+        assert await client.send_write(held, node=node) != is_cancelled
+        assert await client.get_descriptor(key, node) is is_cancelled
+
+    run_script(script, (5, 5))
 
 
 @define_script_test(5, 5)
@@ -194,8 +220,7 @@ async def test_held_write_undoes_nothing_whose_record_is_evicted(controller):
 async def test_cancellation_reports_an_applied_write(controller):
     writer = Writer(controller)
     await writer.delete_key()
-    cancellation = writer.node.peer.coordinator.cancel_request([writer.key], writer.request_id, 5.0)
-    assert await writer.node.process.run(cancellation) == [RowOutcome.CONFLICT]
+    assert await writer.cancel_request(writer.node) == [RowOutcome.CONFLICT]
 
 
 @define_script_test(5, 5)
@@ -223,10 +248,7 @@ async def test_coordinator_whose_clock_is_behind_still_writes(controller):
 async def test_cancelled_request_is_refused(controller):
     writer = Writer(controller)
     for _ in range(2):
-        cancellation = writer.node.peer.coordinator.cancel_request(
-            [writer.key], writer.request_id, 5.0
-        )
-        assert await writer.node.process.run(cancellation) == [None]
+        assert await writer.cancel_request(writer.node) == [None]
     assert isinstance(await writer.delete_key(), InvalidRequestError)
 
 

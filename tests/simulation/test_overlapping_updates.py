@@ -7,12 +7,12 @@ from unittest import mock
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.script import define_script_test, run_script
 from tests.simulation.test_source_deletion import Portal
 from topicring.client.refusals import is_state_dependent
 from topicring.coordinator import source_deletion
 from topicring.model.errors import InvalidRequestError, NotFoundError, UnavailableError
+from topicring.model.request_id import compute_guard_key
 from topicring.replica.messages import RowOutcome
 
 
@@ -131,15 +131,23 @@ def test_registration_after_the_listing_is_spared(event):
     run_script(script, (5, 5))
 
 
-@mark_open_bug("it equals a deletion that was issued after the registration")
-@define_script_test(5, 5, request_rate=0.001)
-async def test_late_first_copy_spares_a_later_registration_from_a_slow_clock(controller):
-    portal = Portal(controller)
-    slow_id = portal.generate_request_id()
-    await asyncio.sleep(2.5)
-    deletion_id = portal.generate_request_id()
-    await asyncio.sleep(2.5)
-    with mock.patch("tests.simulation.client.generate_request_id", return_value=slow_id):
-        key = await portal.register_source(1)
-    await portal.delete_source(deletion_id, is_ordered_by_issue_time=True)
-    assert await portal.has_key(key), "open bug"
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_late_first_copy_deletes_a_registration_from_a_slow_clock_unless_cancelled(is_cancelled):
+    """It equals a deletion that was issued after the registration."""
+
+    async def script(controller):
+        portal = Portal(controller)
+        slow_id = portal.generate_request_id()
+        await asyncio.sleep(2.5)
+        deletion_id = portal.generate_request_id()
+        await asyncio.sleep(2.5)
+        if is_cancelled:
+            guard_key, node = compute_guard_key(deletion_id, None), portal.node
+            cancellation = node.peer.coordinator.cancel_request([guard_key], deletion_id, 5.0)
+            assert await node.process.run(cancellation) == [None]
+        with mock.patch("tests.simulation.client.generate_request_id", return_value=slow_id):
+            key = await portal.register_source(1)
+        await portal.delete_source(deletion_id, is_ordered_by_issue_time=True)
+        assert await portal.has_key(key) == is_cancelled
+
+    run_script(script, (5, 5), request_rate=0.001)
