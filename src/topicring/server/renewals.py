@@ -64,6 +64,14 @@ class RenewalService:
         endpoint.register(OFFER_ROOTS, self._handle_offer)
         endpoint.register(INSTALL_CERTIFICATE, self._handle_certificate)
 
+    def get_retired_key_warning(self) -> str | None:
+        if not self._verifier.roots.accepts_retired_lists:
+            return None
+        return (
+            "a key that release 0.4.0 retired can still revoke tokens, peers and institutions; the "
+            "administrator must run `topicring replace-root`, and then again with --finish"
+        )
+
     async def publish_changes(self) -> None:
         while await self._is_changed.wait():
             self._is_changed.clear()

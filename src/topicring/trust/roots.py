@@ -43,7 +43,6 @@ class RootUpdate(msgspec.Struct, frozen=True):
     institution_digests: frozenset[str] = frozenset()
     format_version: Literal[1] = 1
     # In a retirement, all that was revoked until then. It replaces the lists of the retired keys.
-    # Release 0.4.0 ignores the field, so its commands keep working after a retirement.
     revocations: RevocationList | None = None
 
 
@@ -70,6 +69,11 @@ class RootHistory:
         """The newest update with `revocations`, or else the first. Release 0.4.0 signed none."""
         retirements = (update for update in self.updates[::-1] if update.revocations is not None)
         return next(retirements, self.updates[0])
+
+    @property
+    def accepts_retired_lists(self) -> bool:
+        """Whether a retirement without `revocations` has left a retired key able to revoke."""
+        return self.last_retirement.roots[0].number < self.current.roots[0].number
 
     def add_updates(self, signed_updates: Iterable[str]) -> "RootHistory":
         """Return the history with those of `signed_updates` that continue it, in any order."""

@@ -8,7 +8,7 @@ import jwt
 import msgspec
 import pytest
 
-from tests.open_bugs import mark_open_bug
+from tests.unit.trust.retirements import remove_retirement_list
 from tests.unit.trust.test_institutions import create_institution
 from topicring.model.errors import InvalidRequestError, UnauthenticatedError, UnavailableError
 from topicring.server.revocations import RevocationEnforcer
@@ -114,23 +114,25 @@ def test_publisher_is_revoked_from_a_copy_that_lacks_its_token(authority, tmp_pa
         token = later_token
 
 
-@pytest.mark.parametrize(
-    "has_list", [True, pytest.param(False, marks=mark_open_bug("0.4.0 signed the retirement"))]
-)
+@pytest.mark.parametrize("has_list", [True, False])
 def test_retired_key_revokes_nothing_new_and_its_revocations_stay(authority, tmp_path, has_list):
+    """Release 0.4.0 signed a retirement without a list, which takes another replacement."""
     authority.revoke(peer_names=["earlier"])
     stolen = Authority.load(shutil.copytree(authority.directory, tmp_path / "stolen"))
     replacement.introduce_root(authority)
     replacement.retire_root(authority)
     if not has_list:
-        update = msgspec.structs.replace(authority.roots.current, revocations=None)
-        signed_update = authority.sign_document(update, "root-update")
-        authority.save_changes(root_updates=(*authority.roots.signed_updates[:-1], signed_update))
+        remove_retirement_list(authority)
+        assert authority.roots.accepts_retired_lists
+        replacement.introduce_root(authority)
+        assert authority.roots.accepts_retired_lists
+        replacement.retire_root(authority)
+    assert not authority.roots.accepts_retired_lists
     stolen.revoke(peer_names=["later"])
     verifier, gossip = authority.issue_peer("oslo").create_token_verifier(), mock.Mock()
     RevocationEnforcer(verifier, mock.Mock(), gossip)
     _, merge_lists = gossip.watch_set.call_args.args
-    assert merge_lists([stolen.read_signed_revocations()]) == [], "open bug"
+    assert merge_lists([stolen.read_signed_revocations()]) == []
     assert verifier.revocations.peer_names == {"earlier"}
 
 
