@@ -1,13 +1,14 @@
-/* What a group of 3 voters lets a read return: `Leader._limit_commit_by_copies`, `read_acknowledged`.
+/* What a group of 3 voters lets a read return: raft/core/leader.py, replica/reads.py.
  *
  * The log is the current leader's, and each disk holds a prefix of it. Any voter may stop syncing,
  * the leader too. A control entry is a term's first, a configuration, or a command that is not
- * deferrable. Reads return the committed entries, once the term's first entry is among them.
+ * deferrable. A read returns the committed entries, once the term's first entry is among them,
+ * unless one of them is a write beyond the acknowledged index that its voter has stored.
  *
  * Properties:
- * - An acknowledged write, and each write in a durable listing, is on 3 disks.
- * - So is each write that another read returns, unless a control entry or a transfer followed it.
- * - Each read returns all acknowledged writes.
+ * - Each write that a read returns, or that a client got a reply for, is on 3 disks.
+ * - Each read returns all writes with a reply, and no voter refuses a read because of one.
+ * - A read waits for a write only after a control entry or a transfer has followed it.
  * - A control entry commits with 2 disks.
  */
 
@@ -16,20 +17,23 @@
 #define PREFIX(index) ((1 << (index)) - 1)  /* The set of the entries up to `index`. */
 
 byte synced[3];
+byte stored[3];  /* The acknowledged index on each disk. A restart forgets any higher one. */
 #define COPIED_INDEX MIN(synced[0], MIN(synced[1], synced[2]))
 #define MAJORITY_INDEX MAX(MIN(synced[0], synced[1]), MIN(MAX(synced[0], synced[1]), synced[2]))
 
-byte last_index = 1, first_index = 1, commit_index, acknowledged_index;
+byte last_index = 1, first_index = 1, commit_index, acknowledged_index, reply_index;
 byte write_index, control_index = 1;  /* The last of each kind in this term. */
+byte confirmation_index, confirmed_index;  /* An entry, and the acknowledged index before it. */
 bool is_transferring;
 
 /* For the properties. */
 byte writes;  /* A set of entries. */
 byte exempt_index = 1;  /* A control entry or a transfer followed the entries up to here. */
 
-#define IS_ON_3_DISKS(entries) (((entries) & writes & ~PREFIX(COPIED_INDEX)) == 0)
+#define WRITES_AFTER(index, entries) ((entries) & writes & ~PREFIX(index))
+#define IS_ON_3_DISKS(entries) (WRITES_AFTER(COPIED_INDEX, entries) == 0)
 #define CAN_APPEND (last_index < ENTRIES && !is_transferring)
-#define CAN_READ (commit_index >= first_index)
+#define IS_SERVING (commit_index >= first_index)
 
 #if defined(WITHOUT_COPY_LIMIT)
 #define COMMITTABLE_INDEX MAJORITY_INDEX
@@ -46,16 +50,16 @@ byte exempt_index = 1;  /* A control entry or a transfer followed the entries up
 #define DURABLE_INDEX MIN(commit_index, COPIED_INDEX)
 #endif
 
-#ifdef WITHOUT_DURABLE_WAIT
-#define CAN_LIST_DURABLY CAN_READ
+#ifdef WITHOUT_READ_WAIT
+#define CAN_READ IS_SERVING
 #else
-#define CAN_LIST_DURABLY (CAN_READ && acknowledged_index >= commit_index)
+#define CAN_READ (IS_SERVING && WRITES_AFTER(acknowledged_index, PREFIX(commit_index)) == 0)
 #endif
 
-#ifdef WITHOUT_EXEMPTION
-#define EXEMPT_ENTRIES 0
+#ifdef WITHOUT_CONFIRMATION
+#define REPLY_INDEX acknowledged_index
 #else
-#define EXEMPT_ENTRIES PREFIX(exempt_index)
+#define REPLY_INDEX (acknowledged_index >= confirmation_index -> confirmed_index : 0)
 #endif
 
 inline append_control_entry() {
@@ -67,8 +71,15 @@ inline append_control_entry() {
 active [3] proctype run_voter() {
 end:
     do
-    :: d_step { synced[_pid] < last_index -> synced[_pid]++ }
-    :: d_step {  /* It wins an election, with one other vote. */
+    :: d_step {  /* An append that precedes the confirmation may have been sent at any time. */
+        synced[_pid] < last_index ->
+        synced[_pid]++;
+        if
+        :: synced[_pid] == confirmation_index -> stored[_pid] = MAX(stored[_pid], confirmed_index)
+        :: else
+        fi
+    }
+    :: d_step {  /* It restarts, and wins an election with one other vote. */
         synced[_pid] >= MAJORITY_INDEX && synced[_pid] < ENTRIES ->
         last_index = synced[_pid];
         writes = writes & PREFIX(last_index);
@@ -78,7 +89,10 @@ end:
         assert(last_index >= commit_index);
         append_control_entry();
         first_index = last_index;
+        acknowledged_index = stored[_pid];
         write_index = 0;
+        confirmation_index = 0;
+        confirmed_index = 0;
         is_transferring = false
     }
     od
@@ -96,17 +110,26 @@ end:
         control_index = last_index
 #endif
     }
+    :: d_step {  /* The model has one confirmation in flight at a time. */
+        last_index < ENTRIES && acknowledged_index >= confirmation_index &&
+        confirmed_index < MIN(acknowledged_index, write_index) ->
+        last_index++;
+        confirmation_index = last_index;
+        confirmed_index = acknowledged_index
+    }
     :: d_step { !is_transferring -> is_transferring = true; exempt_index = last_index }
     :: is_transferring = false
     :: d_step {
         COMMITTABLE_INDEX >= first_index -> commit_index = MAX(commit_index, COMMITTABLE_INDEX)
     }
-    :: d_step { CAN_READ -> acknowledged_index = MAX(acknowledged_index, DURABLE_INDEX) }
+    :: d_step { IS_SERVING -> acknowledged_index = MAX(acknowledged_index, DURABLE_INDEX) }
+    :: reply_index = MAX(reply_index, REPLY_INDEX)
     :: d_step {
-        assert(IS_ON_3_DISKS(PREFIX(acknowledged_index)));
-        assert(!CAN_LIST_DURABLY || IS_ON_3_DISKS(PREFIX(commit_index)));
-        assert(!CAN_READ || IS_ON_3_DISKS(PREFIX(commit_index) & ~EXEMPT_ENTRIES));
-        assert(!CAN_READ || commit_index >= acknowledged_index);
+        assert(IS_ON_3_DISKS(PREFIX(reply_index)));
+        assert(!CAN_READ || IS_ON_3_DISKS(PREFIX(commit_index)));
+        assert(!IS_SERVING || commit_index >= reply_index);
+        assert(WRITES_AFTER(MIN(stored[0], MIN(stored[1], stored[2])), PREFIX(reply_index)) == 0);
+        assert(!IS_SERVING || IS_ON_3_DISKS(PREFIX(commit_index) & ~PREFIX(exempt_index)));
         assert(MAJORITY_INDEX < control_index || COMMITTABLE_INDEX >= control_index)
     }
     od

@@ -538,6 +538,7 @@ class MembershipLifecycle:
             peer = msgspec.structs.replace(endpoint.local, version=self._recovered_version)
             founder = Member(generate_id(rng), peer, is_voter=True)
             identity = Identity(endpoint.ring_id, generate_id(rng), founder.id)
+            state.last_write_index = 0  # The initial state is readable from any number of disks.
             self.fenced_replica = None
             if self._stored_group_id is not None:
                 await self.tombstones.record_removal(self._stored_group_id)

@@ -1,6 +1,9 @@
 """The state machine behind a group's log: the applied state, and the commands still pending."""
 
+import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
+
+import msgspec
 
 from topicring.model.manifest import Manifest
 from topicring.raft.core.state import Entry
@@ -30,6 +33,10 @@ class RangeMachine:
         self.state = RangeState(manifest)
         # Appended but unapplied, by log index. Any of them may already be acknowledged.
         self.pending: dict[int, DecodedCommand] = {}
+        # Applied writes that may be on fewer than 3 disks, by log index. None stands for all the
+        # writes in a snapshot. Those that have since reached 3 are removed lazily.
+        self.unacknowledged: dict[int, Write | None] = {}
+        self.get_acknowledged_index: Callable[[], int] = lambda: sys.maxsize
         # Set by a leader while it copies an interval: collects the writes that the copy may miss.
         self.captured_writes: list[Write] | None = None
         self.recent_changes = RecentChanges()
@@ -53,11 +60,38 @@ class RangeMachine:
         if not entry.command:
             return None
         command = self.pending.pop(entry.index)
+        if isinstance(command, Write):
+            self._track_write(command, entry.index)
         if self.captured_writes is not None and isinstance(command, Write):
             self.captured_writes.append(command)
         result = apply_command(self.state, command, entry.index)
         self._on_command(command)
         return result
+
+    def can_list_unacknowledged(self) -> bool:
+        """Return False while the installed snapshot may have a write from fewer than 3 disks."""
+        self._prune_unacknowledged()
+        return all(self.unacknowledged.values())
+
+    def list_unacknowledged(self) -> list[Write]:
+        """Return the writes after the snapshot that are applied, and may be on under 3 disks."""
+        self._prune_unacknowledged()
+        return list(filter(None, self.unacknowledged.values()))
+
+    def _prune_unacknowledged(self) -> None:
+        limit = self.get_acknowledged_index()
+        self.unacknowledged = {i: each for i, each in self.unacknowledged.items() if i > limit}
+
+    def _track_write(self, write: Write, index: int) -> None:
+        """Call before `write` is applied."""
+        self.state.last_write_index = index
+        if self.unacknowledged:
+            self._prune_unacknowledged()
+        if index > self.get_acknowledged_index():
+            # An applied deletion affects the reads that a registration of its rows would.
+            if write.rows is None and len(rows := self.state.table.get_rows(write.keys)):
+                write = msgspec.structs.replace(write, rows=rows)
+            self.unacknowledged[index] = write
 
     def estimate_size(self) -> StateSize:
         table, history = self.state.table.estimate_bytes(), self.state.history.estimate_bytes()
@@ -75,6 +109,7 @@ class RangeMachine:
     def install_state(self, state: RangeState) -> None:
         self.state = state
         self.pending.clear()
+        self.unacknowledged = {state.last_write_index: None}
         self.issue_times = IssueTimeIndex()
         self.recent_changes = RecentChanges()
 

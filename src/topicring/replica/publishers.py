@@ -5,6 +5,7 @@ import asyncio
 from topicring.curve.interval import Interval
 from topicring.index.publishers import count_publisher, count_publishers
 from topicring.model.errors import UnavailableError
+from topicring.replica.reads import LACKS_COPIES, may_change_count
 from topicring.replica.replica import Replica
 from topicring.runtime.environment import Runtime
 
@@ -27,6 +28,9 @@ class PublisherCounter:
         async with self._lock:
             if (owned := replica.state.interval) is None or not owned.covers(interval):
                 raise UnavailableError(f"the replica no longer holds {interval}")
+            # The state may have changed since the caller's check of its freshness.
+            if may_change_count(replica.machine.list_unacknowledged(), publisher):
+                raise UnavailableError(LACKS_COPIES)
             if publisher is not None:
                 spans = replica.state.table.capture_spans(interval)
                 count = await self._runtime.run_in_worker(lambda: count_publisher(spans, publisher))

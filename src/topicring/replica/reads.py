@@ -4,6 +4,9 @@ A lease, or a poll of the voters, proves that the local log holds every write th
 before the request arrived. Such a write may still be unapplied. So a read answers from the applied
 state at once if no pending command could change the answer, and otherwise waits until those
 commands are applied or known to be uncommitted.
+
+Two of 3 voters can apply a write that is on only 2 disks, and would be lost with them. A read that
+such a write could have changed waits until it is on 3.
 """
 
 import asyncio
@@ -43,6 +46,7 @@ _MAX_UNSORTED_KEYS = 16
 # With less time to its deadline, a lease would probably fail the coordinator's check.
 MIN_LEASE_REMAINING = 0.1
 _FIRST_COPY_POLL_DELAY = 0.005
+LACKS_COPIES = "the range's last writes are not on 3 disks yet"
 
 
 class Leased(Protocol):
@@ -80,6 +84,10 @@ def _run_attempt(
 ) -> Reply | None:
     if replica.is_closed:
         raise UnavailableError("the replica was closed")
+    if replica.machine.unacknowledged:
+        if not replica.machine.can_list_unacknowledged():
+            return None
+        pending = [*replica.machine.list_unacknowledged(), *pending]
     return attempt(replica, request, pending)
 
 
@@ -129,7 +137,11 @@ async def _read_after_commits(
                 await replica.wait_for_committed_entries()
                 # Whatever is pending now was uncommitted when the request arrived.
                 reply = _run_attempt(attempt, replica, request, ())
+                if reply is None:
+                    await _wait_for_acknowledgement(replica, replica.state.last_write_index)
     except TimeoutError:
+        if replica.machine.unacknowledged:
+            raise UnavailableError(LACKS_COPIES) from None
         raise UnavailableError(
             f"the replica could not prove freshness in {request.timeout:.3g} s"
         ) from None
@@ -139,9 +151,9 @@ async def _read_after_commits(
 async def read_acknowledged(
     replica: Replica, request: Request, attempt: ReadAttempt[Request, Reply]
 ) -> Reply:
-    """Like `read_fresh`, but also wait until the state that it has read is on 3 disks.
+    """Like `read_fresh`, but also wait until the whole state that it has read is on 3 disks.
 
-    With 3 voters, an applied entry may be on only 2, and is lost with them.
+    That includes the initial state of a recovered group, and the steps of a handoff.
     """
     log = replica.log
     try:
@@ -150,14 +162,18 @@ async def read_acknowledged(
                 await replica.wait_for_pending_entries()  # They commit once a voter returns.
             result = read_fresh(replica, request, attempt)
             reply: Reply = await result if isinstance(result, Awaitable) else result
-            index, delay = log.applied_index, 0.0
-            while log.acknowledged_index < index:
-                await asyncio.sleep(delay)
-                await log.confirm_read()  # The leader's answer carries its acknowledged index.
-                delay = 2 * delay + _FIRST_COPY_POLL_DELAY
+            await _wait_for_acknowledgement(replica, log.applied_index)
     except TimeoutError:
-        raise UnavailableError("the range's last writes are not on 3 disks yet") from None
+        raise UnavailableError(LACKS_COPIES) from None
     return reply
+
+
+async def _wait_for_acknowledgement(replica: Replica, index: int) -> None:
+    delay = 0.0
+    while replica.log.acknowledged_index < index:
+        await asyncio.sleep(delay)
+        await replica.log.confirm_read()  # The leader's answer carries its acknowledged index.
+        delay = 2 * delay + _FIRST_COPY_POLL_DELAY
 
 
 def find_readable_interval(state: RangeState, pending: Pending) -> Interval | None:

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable
 
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
-from topicring.model.ring import HandoffSummary, RangeLoad, RangeRecord
+from topicring.model.ring import COPY_COUNT, HandoffSummary, RangeLoad, RangeRecord
 from topicring.raft.driver.log import ReplicatedLog
 from topicring.raft.storage.disk import StoredReplica
 from topicring.replica.commands import (
@@ -57,6 +57,7 @@ class Replica:
             self.changed,
             self._handle_log_failure,
         )
+        self.machine.get_acknowledged_index = self._get_acknowledged_index
         self.read_policy = context.read_policy
         self.space = SpaceMonitor(context, self.log, self.machine, on_failure)
         self.is_closed = False
@@ -186,6 +187,11 @@ class Replica:
             lease_mode=log.configuration.settings.lease_mode,
             absent_members=tuple(each for each in log.configuration.members if each.is_absent),
         )
+
+    def _get_acknowledged_index(self) -> int:
+        """A group of fewer than 3 members has accepted no write: all its rows are initial ones."""
+        is_initial = len(self.log.configuration.members) < COPY_COUNT
+        return self.log.last_index if is_initial else self.log.acknowledged_index
 
     def _handle_log_failure(self, error: Exception) -> None:
         self.is_closed = True  # The state may lack a command that is no longer pending.

@@ -105,7 +105,7 @@ class SelectionService:
         waiting = asyncio.ensure_future(result)
         try:
             await asyncio.wait([waiting], timeout=min(MAX_COMMIT_WAIT, request.timeout / 4))
-            if not waiting.done() and replica.machine.pending:
+            if not waiting.done() and (replica.machine.pending or replica.machine.unacknowledged):
                 attempt = functools.partial(self._attempt_selection, waits_for_writes=False)
                 early_result = read_fresh(replica, request, attempt)
                 reply = await self._finish_selection(request, early_result, deadline)

@@ -45,6 +45,7 @@ class _Header(msgspec.Struct):
     evicted_spans: tuple[TimeSpan, ...] = ()
     written_generation: int | None = None  # Release 0.4 ignores it, and leaves it out.
     recovery_floor: bytes = b""  # Likewise.
+    last_write_index: int = 0
 
 
 class RangeState:
@@ -53,6 +54,7 @@ class RangeState:
         self.interval: Interval | None = None  # The keys that this group answers reads for.
         self.generation = 0
         self.written_generation = 0  # No write was applied at a later one. Members may differ.
+        self.last_write_index = 0  # In this group's log. 0 if unknown, or if there is none.
         self.outgoing: Outgoing | None = None
         self.incoming: Incoming | None = None
         self.table = DescriptorTable(manifest)
@@ -140,6 +142,7 @@ class RangeState:
             self.history.evicted_spans,
             self.written_generation,
             self.history.recovery_floor,
+            self.last_write_index,
         )
         return itertools.chain(
             [msgspec.msgpack.encode(header)],
@@ -165,6 +168,7 @@ class RangeState:
             return state
         header = msgspec.msgpack.decode(first, type=_Header)
         state.interval, state.generation = header.interval, header.generation
+        state.last_write_index = header.last_write_index
         written = header.written_generation
         state.written_generation = header.generation if written is None else written
         state.outgoing, state.incoming = header.outgoing, header.incoming

@@ -13,6 +13,7 @@ from topicring.replica.publishers import PublisherCounter
 
 MANIFEST = Manifest(exchange_id="test", dimensions=2)
 BATCH = build_batch(MANIFEST, "lab", np.ones((1, 2)), ["source"])
+MACHINE = SimpleNamespace(list_unacknowledged=list)
 
 
 async def count_rows(publisher, owned_interval=KEY_SPACE, change_table=None):
@@ -24,7 +25,9 @@ async def count_rows(publisher, owned_interval=KEY_SPACE, change_table=None):
         return function()
 
     counter = PublisherCounter(SimpleNamespace(run_in_worker=run_after_change, get_time=lambda: 0))
-    replica = SimpleNamespace(state=SimpleNamespace(interval=owned_interval, table=table))
+    replica = SimpleNamespace(
+        machine=MACHINE, state=SimpleNamespace(interval=owned_interval, table=table)
+    )
     return await counter.count_rows(replica, KEY_SPACE, publisher)
 
 
@@ -53,7 +56,9 @@ async def test_counts_are_shared_only_by_requests_that_precede_them():
 
     functions, table = [], DescriptorTable.from_segments(MANIFEST, [BATCH.encode()])
     counter = PublisherCounter(SimpleNamespace(run_in_worker=run_in_worker, get_time=lambda: 0))
-    replica = SimpleNamespace(state=SimpleNamespace(interval=KEY_SPACE, table=table))
+    replica = SimpleNamespace(
+        machine=MACHINE, state=SimpleNamespace(interval=KEY_SPACE, table=table)
+    )
     first = asyncio.create_task(counter.count_rows(replica, KEY_SPACE, None))
     await asyncio.sleep(0)
     table.upsert(build_batch(MANIFEST, "lab", np.ones((1, 2)), ["other"]))

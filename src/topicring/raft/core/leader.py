@@ -1,6 +1,7 @@
 """Leading one term: proposals, the commit rule, recovery and leadership transfer."""
 
 import math
+from collections import deque
 from collections.abc import Iterable
 
 from topicring.model.clocks import CLOCK_QUORUM, LeaseMode
@@ -66,6 +67,9 @@ class Leader:
         self.successor_id: MemberId | None = None
         self.must_step_down = False
         self.durable_index = 0  # Committed, and on the disks of COPY_COUNT voters.
+        self.reply_index = 0  # The writes up to here are durable, and any majority can tell.
+        # Each entry that stores a `durable_index` on the voters' disks, with that index.
+        self._confirmations: deque[tuple[int, int]] = deque()
         recovery = begin_recovery(local, self._electors) if self._electors else None
         self.first_index = self._append_entry(b"", now, recovery)
         # It takes requests once this index is applied: after a recovery, the one that fills slots.
@@ -216,6 +220,8 @@ class Leader:
         local.voter_time = now + self._voter_time_offset
         own.synced_index = local.log.synced_index
         self._advance_commit(now)
+        if self.reply_index < min(self.durable_index, self._write_index):
+            self._advance_reply_index(now)
         if self._electors or local.log.configuration.is_joint or now >= self._mode_switch_time:
             self._advance_configuration(now)
         if now >= self._notifications.deadline:
@@ -381,6 +387,26 @@ class Leader:
             if self.durable_index == log.last_index:
                 self._syncs.record_durable_log()
 
+    def _advance_reply_index(self, now: float) -> None:
+        """Release the replies to durable writes, with 3 voters only after one more entry.
+
+        Two of 3 voters also commit a write that is on 2 disks, so they serve only those up to their
+        `acknowledged_index`. Each stores that index with the next entry that it syncs.
+        """
+        confirmations = self._confirmations
+        if len(self.tracker.voters) > COPY_COUNT:
+            self.reply_index = self.durable_index
+            confirmations.clear()
+            return
+        while confirmations and confirmations[0][0] <= self.durable_index:
+            _, self.reply_index = confirmations.popleft()
+        confirmed_index = confirmations[-1][1] if confirmations else self.reply_index
+        # A successor that lacks the last entry would lose its election.
+        may_append = self.successor_id is None or not self._is_successor_notified
+        if may_append and confirmed_index < min(self.durable_index, self._write_index):
+            index = self._append_entry(b"", now, is_routine=self._local.is_low_latency)
+            confirmations.append((index, self.durable_index))
+
     def _compute_commit_index(self, now: float) -> int:
         followers = self.tracker.followers.values()
         majority_index = self.tracker.get_majority_index()
@@ -402,10 +428,10 @@ class Leader:
         return index
 
     def _limit_commit_by_copies(self, index: int) -> int:
-        """Keep a write unreadable while it is on 2 disks, a majority of 3 voters.
+        """Keep a write uncommitted while it is on 2 disks, so that reads can answer without it.
 
         An election, a transfer, a membership change or a command that is not deferrable must not
-        wait for a third disk, and commits the earlier writes too.
+        wait for a third disk, and commits the earlier writes too. Reads then wait for them.
         """
         log = self._local.log
         if self._write_index <= log.commit_index or self.successor_id is not None:

@@ -23,11 +23,13 @@ class _Proposal:
     index: int
     leader: Leader
     needs_copies: bool
+    is_write: bool
     future: asyncio.Future[object]
     result: object = None
 
     def is_finished(self) -> bool:
-        return self.index <= self.leader.durable_index or self.future.done()
+        limit = self.leader.reply_index if self.is_write else self.leader.durable_index
+        return self.index <= limit or self.future.done()
 
     def resolve_future(self) -> None:
         if not self.future.done():
@@ -52,10 +54,10 @@ class Applier:
         return bool(entries)
 
     def add_proposal(
-        self, index: int, leader: Leader, *, needs_copies: bool
+        self, index: int, leader: Leader, *, needs_copies: bool, is_write: bool = False
     ) -> asyncio.Future[object]:
         future = asyncio.get_running_loop().create_future()
-        self._unapplied.append(_Proposal(index, leader, needs_copies, future))
+        self._unapplied.append(_Proposal(index, leader, needs_copies, is_write, future))
         return future
 
     def apply_batch(self) -> None:

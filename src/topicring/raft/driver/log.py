@@ -279,7 +279,7 @@ class ReplicatedLog(Driver):
         """
         leader = self._get_leader()
         index = leader.propose(command, self._runtime.get_time(), is_routine, is_deferrable)
-        result = self._applier.add_proposal(index, leader, needs_copies=True)
+        result = self._applier.add_proposal(index, leader, needs_copies=True, is_write=is_routine)
         self._finish_event()
         return result
 
