@@ -4,7 +4,8 @@
  * disks.pml assumes both.
  *
  * One peer has 2 directories on each of 2 hosts. Any directory may be copied over a stopped one.
- * A state is a number that only rises. Directory 0 starts as release 0.3.0 left it.
+ * A state is a number that only rises. Directory 0 starts as release 0.3.0 left it,
+ * with no watermark. The file may be unlinked at any time, which frees its lock.
  */
 
 #define DIRECTORIES 4
@@ -14,8 +15,9 @@ typedef Watermark { byte id, state }  /* The id is 0 if there is no file. */
 
 byte disk[DIRECTORIES];
 byte running_id[DIRECTORIES];
-Watermark watermarks[DIRECTORIES], legacy;
-bool is_legacy_recovering;
+Watermark watermarks[DIRECTORIES];
+bool is_unlinked[DIRECTORIES];  /* The process has its record in a file without a name. */
+byte unlinked_state[DIRECTORIES];
 byte reported[IDS + 1];
 byte last_id = 1;
 
@@ -24,19 +26,13 @@ byte last_id = 1;
 #ifdef WITHOUT_LOCK
 #define IS_LOCKED false
 #else
-#define IS_LOCKED (running_id[me ^ 1] != 0)
+#define IS_LOCKED (running_id[me ^ 1] != 0 && !is_unlinked[me ^ 1])
 #endif
 
 #ifdef WITHOUT_COMPARISON
 #define MATCHES(file) (file.id != 0)
 #else
 #define MATCHES(file) (file.id != 0 && disk[me] >= file.state)
-#endif
-
-#ifdef WITHOUT_LEGACY_FLAG
-#define CAN_ADOPT (me == 0 && MATCHES(legacy))
-#else
-#define CAN_ADOPT (me == 0 && MATCHES(legacy) && !is_legacy_recovering)
 #endif
 
 proctype run_directory(byte me) {
@@ -46,7 +42,6 @@ end:
         running_id[me] == 0 && !IS_LOCKED && last_id < IDS ->
         if
         :: MATCHES(mark)
-        :: mark.id == 0 && CAN_ADOPT -> mark.id = legacy.id
 #ifdef WITHOUT_NEW_ID  /* Release 0.3.0 caught up, and then went on under the stored id. */
         :: else -> disk[me] = reported[1]; mark.id = 1
 #else
@@ -61,28 +56,38 @@ end:
     }
     :: d_step { running_id[me] != 0 && disk[me] < STATES -> disk[me]++ }
     :: d_step {  /* Write the watermark, and only then reply. */
-        running_id[me] != 0 -> mark.state = disk[me]; reported[running_id[me]] = disk[me]
+        running_id[me] != 0 && !is_unlinked[me] ->
+        mark.state = disk[me];
+        reported[running_id[me]] = disk[me]
     }
-    :: running_id[me] = 0
+    :: d_step {  /* Unlink the file. */
+        running_id[me] != 0 && !is_unlinked[me] ->
+        is_unlinked[me] = true; unlinked_state[me] = mark.state; mark.id = 0; mark.state = 0
+    }
+    :: d_step {  /* Create it again, or stop if another process has taken it. */
+        is_unlinked[me] ->
+        if
+        :: mark.id == 0 -> mark.id = running_id[me]; mark.state = unlinked_state[me]
+        :: else -> running_id[me] = 0
+        fi;
+        is_unlinked[me] = false; unlinked_state[me] = 0
+    }
+    :: d_step { running_id[me] = 0; is_unlinked[me] = false; unlinked_state[me] = 0 }
     :: d_step { running_id[me] == 0 -> disk[me] = disk[me ^ 1] }
     :: d_step { running_id[me] == 0 -> disk[me] = disk[me ^ 2] }
     :: d_step {  /* Reboot. */
         running_id[me] = 0; running_id[me ^ 1] = 0;
         watermarks[me].id = 0; watermarks[me].state = 0;
         watermarks[me ^ 1].id = 0; watermarks[me ^ 1].state = 0;
-        legacy.id = (HOST(me) == 0 -> 0 : legacy.id)
+        is_unlinked[me] = false; is_unlinked[me ^ 1] = false
     }
     od
 }
 
 init {
     atomic {
-        legacy.id = 1;
         reported[1] = 1;
-        if
-        :: disk[0] = 1; legacy.state = 1
-        :: is_legacy_recovering = true  /* It was started on an old copy after a reboot. */
-        fi;
+        disk[0] = 1;
         run run_directory(0); run run_directory(1); run run_directory(2); run run_directory(3)
     }
 }

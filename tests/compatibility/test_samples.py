@@ -45,9 +45,8 @@ async def start_peer(sample):
     credentials = Credentials.load(sample / "credentials.json")
     network = mock.AsyncMock(Network)
     network.connect.side_effect = ConnectionRefusedError
-    disk = SqliteDisk(sample / "data", sample / "new-watermark", sample / "watermark")
+    disk = SqliteDisk(sample / "data", sample / "new-watermark")
     await claim_data_directory(disk, sample / "data", credentials)
-    has_watermark = (sample / "watermark").exists()
     local, timing = write_sample.MEMBER.peer, Timing(recovery_delay=0.0)
     peer = Peer(SystemRuntime(), network, disk, credentials.manifest, local, (), timing)
     verifier = credentials.create_token_verifier()
@@ -56,7 +55,7 @@ async def start_peer(sample):
     try:
         identity = peer.membership.replica.identity
         assert identity.group_id == write_sample.IDENTITY.group_id
-        assert (identity == write_sample.IDENTITY) == has_watermark
+        assert identity != write_sample.IDENTITY
         async with asyncio.timeout(TIMEOUT):
             while peer.get_status().unready_reason or not peer.membership.replica.log.is_leader:
                 await asyncio.sleep(0.01)
@@ -65,10 +64,7 @@ async def start_peer(sample):
         await peer.stop()
 
 
-@pytest.mark.parametrize("is_rebooted", [False, True])
-async def test_every_descriptor_is_listed_and_keeps_its_id(sample, expected, is_rebooted):
-    if is_rebooted:
-        (sample / "watermark").unlink(missing_ok=True)
+async def test_every_descriptor_is_listed_and_keeps_its_id(sample, expected):
     async with start_peer(sample) as (peer, _):
         coordinator = peer.coordinator
         rows, _ = await coordinator.list_descriptors(KEY_SPACE_START, 1000, None, None, TIMEOUT)

@@ -53,7 +53,6 @@ class Drive:
         self.stalled_completions = None  # While writes hang: the callbacks that complete them.
         self.sync_records = []  # (virtual time, bytes) of each durable command and request record.
         self.watermarks = {}  # By the host's boot count, so a reboot loses the current one.
-        self.legacy_watermarks = {}  # The same, as 0.3.0 left them.
 
     def hang_writes(self):
         """Complete no write, nor any operation behind one, until `resume_writes`."""
@@ -105,6 +104,7 @@ class _Spool(bytearray):
 
 class SimulatedDisk:
     watermark_path = None
+    is_from_release_0_3 = False
 
     def __init__(self, drive, process):
         self._drive = drive
@@ -253,13 +253,6 @@ class SimulatedDisk:
     def write_watermark(self, watermark):
         if self._process.is_alive:
             self._drive.watermarks[self._drive.host.boot_count] = watermark
-
-    def read_legacy_watermark(self):
-        return self._drive.legacy_watermarks.get(self._drive.host.boot_count)
-
-    def delete_legacy_watermarks(self, is_own):
-        if self._process.is_alive and is_own(self.read_legacy_watermark()):
-            self._drive.legacy_watermarks.clear()
 
     async def read_value(self, name):
         return await self._submit_operation(

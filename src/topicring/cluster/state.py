@@ -165,8 +165,6 @@ class ClusterDirectory:
     def _delete_watermarks(self) -> None:
         # Credentials list every peer, also one whose data directory was deleted.
         for credentials_path in _list_files(self.credentials_directory, "*.json"):
-            peer_directory = self.data_directory / credentials_path.stem
-            watermark.get_legacy_watermark_path(peer_directory).unlink(missing_ok=True)
             # Damaged credentials must not prevent a deletion. A locked watermark belongs to a peer
             # of the same name in another cluster.
             with (

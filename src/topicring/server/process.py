@@ -231,8 +231,7 @@ class _PeerProcess:
         path = watermark.get_watermark_path(
             settings.runtime_directory, credentials.manifest.exchange_id, credentials.name
         )
-        legacy_path = watermark.get_legacy_watermark_path(settings.data_directory)
-        return SqliteDisk(settings.data_directory, path, legacy_path, settings.max_disk_bytes)
+        return SqliteDisk(settings.data_directory, path, settings.max_disk_bytes)
 
     def _create_endpoint(self, network: TlsNetwork) -> Endpoint:
         manifest = self._credentials.manifest

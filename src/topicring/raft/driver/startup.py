@@ -9,7 +9,7 @@ import msgspec
 
 from topicring.model.ring import Member, generate_id
 from topicring.raft.core.modes import set_best_mode
-from topicring.raft.core.state import Configuration, HardState, Settings, SnapshotPoint
+from topicring.raft.core.state import Configuration, HardState, IdOrigin, Settings, SnapshotPoint
 from topicring.raft.driver import watermark
 from topicring.raft.driver.watermark import Watermark
 from topicring.raft.storage.disk import CorruptDataError, Disk, Identity, Snapshot, StoredReplica
@@ -19,6 +19,7 @@ logger = logging.getLogger(__name__)
 
 async def load_replica(disk: Disk, rng: random.Random) -> StoredReplica | None:
     """Return the stored replica under the id that it may use; None if it is absent or corrupt."""
+    is_upgrade, disk.is_from_release_0_3 = disk.is_from_release_0_3, False
     try:
         stored = await disk.load()
     except CorruptDataError as error:
@@ -27,34 +28,31 @@ async def load_replica(disk: Disk, rng: random.Random) -> StoredReplica | None:
         return None
     if stored is None:
         return None
-
-    def decode_own_watermark(payload: bytes | None) -> Watermark | None:
-        """A legacy watermark may be that of another peer."""
-        decoded = watermark.decode_watermark(payload)
-        return decoded if decoded and decoded.identity == stored.identity else None
-
-    legacy = decode_own_watermark(disk.read_legacy_watermark())
-    # The disk returns a legacy watermark only if it is the newer of the two.
-    found = legacy or watermark.decode_watermark(disk.read_watermark())
-    mark = continue_watermark(stored, found, rng, is_legacy=found is legacy)
+    found = watermark.decode_watermark(disk.read_watermark())
+    mark = continue_watermark(stored, found, rng, is_upgrade)
     watermark.write_watermark(disk, mark)
-    # This start also outdates the directory of which this one is a copy.
-    disk.delete_legacy_watermarks(lambda payload: decode_own_watermark(payload) is not None)
-    return dataclasses.replace(stored, identity=mark.identity, lost_position=mark.lost_position)
+    return dataclasses.replace(
+        stored, identity=mark.identity, lost_position=mark.lost_position, id_origin=mark.id_origin
+    )
 
 
 def continue_watermark(
-    stored: StoredReplica, found: Watermark | None, rng: random.Random, is_legacy: bool
+    stored: StoredReplica, found: Watermark | None, rng: random.Random, is_upgrade: bool
 ) -> Watermark:
-    """Without a watermark that it matches, a directory may be an old copy or a clone."""
+    """Return the watermark to start with. It keeps the id only of one that `stored` matches.
+
+    Any other directory may be an old copy or a clone. With `is_upgrade`, release 0.3.0 wrote the
+    directory last, so `found` does not describe it, but can still prove it outdated.
+    """
     member_id, lost_position = None, (0, 0)
+    origin = IdOrigin.LEGACY_WATERMARK if is_upgrade else IdOrigin.START
     if found is not None and found.identity.group_id == stored.identity.group_id:
         lost_position = found.lost_position
         if watermark.is_rolled_back(stored, found):
-            lost_position = max(lost_position, found.last_position)
+            lost_position, origin = max(lost_position, found.last_position), IdOrigin.START
             logger.warning("the data directory is older than the one that this peer last used")
-        elif not (is_legacy and found.hard_state.was_recovering):
-            member_id = found.identity.member_id
+        elif not is_upgrade:
+            member_id, origin = found.identity.member_id, found.id_origin
     if member_id is None:
         member_id = generate_id(rng)
         logger.info("continuing with the stored log under the new member id %x", member_id)
@@ -63,6 +61,7 @@ def continue_watermark(
         identity=msgspec.structs.replace(stored.identity, member_id=member_id),
         label_id=stored.identity.member_id,
         lost_position=lost_position,
+        id_origin=origin,
     )
 
 

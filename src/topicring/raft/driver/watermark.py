@@ -7,18 +7,19 @@ directory itself is only the label of its checksums.
 import msgspec
 
 from topicring.model.ring import MemberId
-from topicring.raft.core.state import HardState, Position
+from topicring.raft.core.state import HardState, IdOrigin, Position
 from topicring.raft.storage.disk import Disk, Identity, StoredReplica
 
 
 class Watermark(msgspec.Struct, frozen=True, array_like=True, tag=1):
-    """The tag is the format version. Release 0.3.0 wrote the first three fields."""
+    """The tag is the format version. Release 0.5.0 wrote the first five fields."""
 
     identity: Identity
     hard_state: HardState
     last_position: Position  # Of the last synced entry.
     label_id: MemberId | None = None  # The id in the directory, if it is another one.
     lost_position: Position = (0, 0)  # The furthest that an earlier id of this boot had synced.
+    id_origin: IdOrigin = IdOrigin.START
 
     @property
     def stored_identity(self) -> Identity:

@@ -1,7 +1,7 @@
 """The interface to one peer's durable state. SQLite implements it, and so does the simulator."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -83,6 +83,7 @@ class Disk(Protocol):
     """
 
     watermark_path: str | None
+    is_from_release_0_3: bool  # No later release has loaded a replica from this directory.
 
     async def load(self) -> StoredReplica | None:
         """Return the verified replica, or None if there is none. Raises `CorruptDataError`."""
@@ -128,21 +129,15 @@ class Disk(Protocol):
     async def open_spool(self) -> Spool: ...
 
     async def measure_space(self) -> DiskSpace:
-        """Also raises `DiskFailedError` if the replica's files are no longer at their paths."""
+        """Also raises `DiskFailedError` if the replica's files are no longer at their paths.
+
+        Like `write_watermark`, it does so until a `load` if another process took the watermark.
+        """
 
     def read_watermark(self) -> bytes | None:
         """Return the value that survives a process restart but not a host restart."""
 
     def write_watermark(self, watermark: bytes) -> None: ...
-
-    def read_legacy_watermark(self) -> bytes | None:
-        """Return the watermark that a release up to 0.3.0 left for this data directory's path.
-
-        It may be that of another peer, in a container that uses the same path.
-        """
-
-    def delete_legacy_watermarks(self, is_own: Callable[[bytes | None], bool]) -> None:
-        """Delete those that `is_own` accepts, whichever directory of this host they are for."""
 
     async def read_value(self, name: str) -> bytes | None:
         """Return a small value that outlives replicas; None if it is absent or corrupt."""

@@ -32,11 +32,7 @@ from topicring.raft.storage.disk import (
 )
 from topicring.raft.storage.records import FORMAT_VERSION, decode_record, encode_record
 from topicring.raft.storage.replica_store import ReplicaStore
-from topicring.raft.storage.watermark import (
-    WatermarkFile,
-    list_legacy_watermarks,
-    read_legacy_watermark,
-)
+from topicring.raft.storage.watermark import PeerRunningError, WatermarkFile
 from topicring.runtime import files
 
 T = TypeVar("T")
@@ -56,25 +52,21 @@ class SqliteDisk:
     """Create it after any fork: it owns threads, a file lock and a SQLite connection."""
 
     def __init__(
-        self,
-        data_directory: Path,
-        watermark_path: Path,
-        legacy_watermark_path: Path | None = None,
-        max_bytes: int | None = None,
+        self, data_directory: Path, watermark_path: Path, max_bytes: int | None = None
     ) -> None:
         self._max_bytes = sys.maxsize if max_bytes is None else max_bytes
         self.watermark_path: str | None = str(watermark_path)
-        self._legacy_watermark_path = legacy_watermark_path
         self._directory = data_directory.absolute()
         try:
             with ExitStack() as resources:
                 self._lock_directory(resources)
                 # Reading this record refuses a newer layout before anything in it is changed.
-                format_version = int(self._read_value("format") or 0)
+                format_value = self._read_value("format")
+                self.is_from_release_0_3 = format_value == b""
                 self._delete_probe_files()
                 self._watermark = WatermarkFile(watermark_path)
                 resources.callback(self._watermark.close)
-                if format_version < FORMAT_VERSION:  # Older releases then refuse this layout.
+                if int(format_value or 0) < FORMAT_VERSION:  # Older releases then refuse it.
                     self._write_value("format", b"%d" % FORMAT_VERSION, FORMAT_VERSION)
                 self._resources = resources.pop_all()
         except OSError as error:
@@ -88,6 +80,8 @@ class SqliteDisk:
             threading.Thread(target=_run_jobs, args=[jobs], name=name, daemon=True).start()
 
     async def load(self) -> StoredReplica | None:
+        self._lock_watermark()
+        self._watermark.was_taken = False  # The caller takes its member id from the present record.
         return await self._submit_exclusive(self._store.load)
 
     async def create(
@@ -162,12 +156,14 @@ class SqliteDisk:
                 checkpoint_bytes=self._store.count_checkpoint_bytes(),
             )
 
+        self._check_watermark()
         return await self._submit_operation(measure)
 
     def read_watermark(self) -> bytes | None:
         return self._watermark.read()
 
     def write_watermark(self, watermark: bytes) -> None:
+        self._check_watermark()
         try:
             self._watermark.write(watermark)
         except OSError as error:
@@ -176,28 +172,6 @@ class SqliteDisk:
     def delete_watermark(self) -> None:
         """Call once the peer has left the exchange."""
         self._watermark.delete()
-
-    def read_legacy_watermark(self) -> bytes | None:
-        path = self._legacy_watermark_path
-        try:
-            if path is None or (legacy := read_legacy_watermark(path)) is None:
-                return None
-            # It remains if the peer has since run on another directory, which outdates this one.
-            if self._watermark.read() and self._watermark.is_newer_than(path):
-                return None
-            return legacy
-        except OSError as error:
-            raise DiskFailedError(f"cannot read the watermark {path}: {error}") from error
-
-    def delete_legacy_watermarks(self, is_own: Callable[[bytes | None], bool]) -> None:
-        if self._legacy_watermark_path is None:
-            return
-        try:
-            for path, payload in list_legacy_watermarks(self._legacy_watermark_path):
-                if is_own(payload):
-                    path.unlink(missing_ok=True)
-        except OSError as error:
-            raise DiskFailedError(f"cannot delete a watermark of 0.3.0: {error}") from error
 
     async def read_value(self, name: str) -> bytes | None:
         return await self._submit_operation(lambda: self._read_value(name))
@@ -235,6 +209,20 @@ class SqliteDisk:
         except BlockingIOError:
             message = f"the data directory {self._directory} is in use by another process"
             raise DirectoryLockedError(message) from None
+
+    def _lock_watermark(self) -> None:
+        try:
+            self._watermark.recreate_if_unlinked()
+        except (OSError, PeerRunningError) as error:
+            raise DiskFailedError(f"cannot create the deleted watermark again: {error}") from error
+
+    def _check_watermark(self) -> None:
+        self._lock_watermark()
+        if self._watermark.was_taken:
+            raise DiskFailedError(
+                f"the watermark {self.watermark_path} was deleted, and another process has since "
+                "run with the same credentials; this one will continue under another member id"
+            )
 
     def _check_directory(self) -> None:
         """Whatever is at the path instead is not locked, and may be a bare mount point."""

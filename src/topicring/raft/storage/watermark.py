@@ -6,9 +6,8 @@ directory, and its lock admits one process per peer on this host.
 
 import contextlib
 import fcntl
-import hashlib
+import logging
 import os
-from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import quote
 
@@ -18,12 +17,12 @@ from topicring.raft.storage.records import decode_record, encode_record
 from topicring.runtime import files
 from topicring.runtime.host import is_on_tmpfs, read_boot_id
 
+logger = logging.getLogger(__name__)
+
 DEFAULT_RUNTIME_DIRECTORY = Path("/dev/shm")
 # One write within one page: a killed process completes it or does not start it.
 FILE_BYTES = 512
 
-_LEGACY_LABEL = "watermark"
-_LEGACY_DIGEST_BYTES = 12
 _LENGTH_BYTES = 2
 
 
@@ -36,12 +35,6 @@ def get_watermark_path(runtime_directory: Path, exchange_id: str, peer_name: str
     return runtime_directory.absolute() / name
 
 
-def get_legacy_watermark_path(data_directory: Path) -> Path:
-    """Return the path that releases up to 0.3.0 used."""
-    digest = hashlib.blake2b(bytes(data_directory.resolve()), digest_size=_LEGACY_DIGEST_BYTES)
-    return DEFAULT_RUNTIME_DIRECTORY / f"topicring-{os.geteuid()}-{digest.hexdigest()}.watermark"
-
-
 def check_runtime_directory(directory: Path) -> None:
     """On a disk, the watermark could be rolled back together with the data directory."""
     directory = directory.resolve()
@@ -52,28 +45,6 @@ def check_runtime_directory(directory: Path) -> None:
         )
 
 
-def read_legacy_watermark(path: Path) -> bytes | None:
-    try:
-        descriptor = _open_own_file(path, os.O_RDONLY)
-    except FileNotFoundError:
-        return None
-    try:
-        return _read_record(descriptor, _LEGACY_LABEL)
-    finally:
-        os.close(descriptor)
-
-
-def list_legacy_watermarks(own_path: Path) -> Iterator[tuple[Path, bytes | None]]:
-    """Yield `own_path` and the readable watermarks of other directories, with their payloads."""
-    pattern = f"topicring-{os.geteuid()}-{'[0-9a-f]' * 2 * _LEGACY_DIGEST_BYTES}.watermark"
-    paths = (
-        files.list_paths(own_path.parent, pattern) if files.is_directory(own_path.parent) else []
-    )
-    for path in {own_path, *paths}:
-        with contextlib.suppress(OSError):  # Any user can create a file of such a name.
-            yield path, read_legacy_watermark(path)
-
-
 class WatermarkFile:
     """Holds the file's lock until `close`."""
 
@@ -81,11 +52,17 @@ class WatermarkFile:
         self.path = path
         # The label is checksummed, so a record of another boot reads as absent.
         self._label = f"watermark of boot {read_boot_id()}"
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._descriptor = _open_locked_file(path)
+        self._is_deleted = False
+        self.was_taken = False  # The owner resets it once it has stopped using its member id.
 
     def read(self) -> bytes | None:
-        return _read_record(self._descriptor, self._label)
+        data = os.pread(self._descriptor, FILE_BYTES, 0)
+        length = int.from_bytes(data[:_LENGTH_BYTES], "little")
+        try:
+            return bytes(decode_record(self._label, data[_LENGTH_BYTES : _LENGTH_BYTES + length]))
+        except CorruptDataError:
+            return None
 
     def write(self, watermark: bytes) -> None:
         record = encode_record(self._label, watermark)
@@ -95,15 +72,41 @@ class WatermarkFile:
         if os.pwrite(self._descriptor, data, 0) != len(data):
             raise OSError("the write of the watermark was incomplete")
 
-    def is_newer_than(self, path: Path) -> bool:
-        return os.fstat(self._descriptor).st_mtime_ns > path.stat().st_mtime_ns
+    def recreate_if_unlinked(self) -> None:
+        """Create and lock the file again, as after logind's RemoveIPC, which also frees the lock.
+
+        If another process has taken the path meanwhile, set `was_taken`, and give up the record.
+        Raises `PeerRunningError` while that process runs.
+        """
+        if self._is_deleted or os.fstat(self._descriptor).st_nlink:
+            return
+        try:
+            descriptor = _open_locked_file(self.path)
+        except PeerRunningError:
+            self.was_taken = True
+            raise
+        except OSError:
+            return  # The next call tries again. Meanwhile, another process would get a new id.
+        record = os.pread(self._descriptor, FILE_BYTES, 0)
+        os.close(self._descriptor)
+        self._descriptor = descriptor
+        self.was_taken |= os.fstat(descriptor).st_size > 0
+        if not self.was_taken:
+            os.pwrite(descriptor, record, 0)
+        logger.warning(
+            "the watermark %s was deleted, and is locked again; if a logout deletes it, set "
+            "RemoveIPC=no in logind.conf, or run the peer as a system user",
+            self.path,
+        )
 
     def delete(self) -> None:
+        self._is_deleted = True
         if files.is_file_at_path(os.fstat(self._descriptor), self.path):
             self.path.unlink()
 
     def close(self) -> None:
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, PeerRunningError):
+            self.recreate_if_unlinked()
             if os.fstat(self._descriptor).st_size == 0:
                 self.delete()
         os.close(self._descriptor)
@@ -120,6 +123,7 @@ def _open_own_file(path: Path, flags: int) -> int:
 
 
 def _open_locked_file(path: Path) -> int:
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     while True:
         with contextlib.ExitStack() as cleanup:
             descriptor = _open_own_file(path, os.O_RDWR | os.O_CREAT)
@@ -135,12 +139,3 @@ def _open_locked_file(path: Path) -> int:
             if files.is_file_at_path(os.fstat(descriptor), path):
                 cleanup.pop_all()
                 return descriptor
-
-
-def _read_record(descriptor: int, label: str) -> bytes | None:
-    data = os.pread(descriptor, FILE_BYTES, 0)
-    length = int.from_bytes(data[:_LENGTH_BYTES], "little")
-    try:
-        return bytes(decode_record(label, data[_LENGTH_BYTES : _LENGTH_BYTES + length]))
-    except CorruptDataError:
-        return None

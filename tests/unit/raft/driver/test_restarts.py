@@ -1,6 +1,5 @@
 import asyncio
 
-import msgspec
 import pytest
 
 from tests.unit.raft.driver.cluster import run_in_simulation
@@ -71,39 +70,3 @@ async def test_power_cut_loses_nothing_and_the_new_id_survives_a_restart(cluster
         assert server.log.identity == identity != server.identity
     await cluster.wait_until_converged()
     assert cluster[1].machine.commands == [b"first", b"second"]
-
-
-@pytest.mark.parametrize(
-    ("member_id", "was_recovering", "is_adopted"),
-    [(2, False, True), (2, True, False), (7, False, False)],
-)
-def test_id_is_adopted_from_the_watermark_of_release_0_3(member_id, was_recovering, is_adopted):
-    @run_in_simulation
-    async def upgrade_peer(cluster):
-        await cluster.found_group()
-        server, drive = cluster[2], cluster[2].drive
-        server.process.kill()
-        legacy = [1, [1, 1, member_id], [1, None, was_recovering], [1, 1]]
-        drive.watermarks.clear()
-        drive.legacy_watermarks[server.host.boot_count] = msgspec.msgpack.encode(legacy)
-        await server.start()
-        assert (server.log.identity == server.identity) == is_adopted
-        assert bool(drive.legacy_watermarks) == (member_id != server.id)
-
-    upgrade_peer()
-
-
-@run_in_simulation
-async def test_watermark_of_an_upgrade_that_was_rolled_back_is_ignored(cluster):
-    await cluster.found_group()
-    images = [server.drive.image for server in cluster.servers]
-    await cluster[1].propose(b"discarded by the rollback")
-    await asyncio.sleep(10.0)
-    for server, image in zip(cluster.servers, images, strict=True):
-        server.process.kill()
-        server.drive.restore(image)
-        legacy = [1, [1, 1, server.id], [1, None, False], [1, 1]]
-        server.drive.legacy_watermarks[server.host.boot_count] = msgspec.msgpack.encode(legacy)
-    for server in cluster.servers:
-        await server.start()
-    await cluster.wait_for_leader()

@@ -1,3 +1,4 @@
+import hashlib
 import os
 import random
 import shutil
@@ -5,16 +6,19 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
-from tests.open_bugs import mark_open_bug
 from tests.unit.raft.storage.support import open_disk
 from topicring.model.errors import InvalidRequestError
+from topicring.raft.core.state import HardState, IdOrigin
+from topicring.raft.driver import watermark as member_watermark
 from topicring.raft.driver.startup import load_replica
 from topicring.raft.storage import records, watermark
+from topicring.raft.storage.disk import DiskFailedError
 from topicring.raft.storage.sqlite_disk import SqliteDisk
 from topicring.raft.storage.watermark import PeerRunningError, WatermarkFile
 
-SAMPLE = sorted((Path(__file__).parents[3] / "compatibility/samples").iterdir())[0]
+SAMPLE = Path(__file__).parents[3] / "compatibility/samples/version-1-release-0.3.0"
 
 
 def test_path_differs_by_user_exchange_and_peer(tmp_path, monkeypatch):
@@ -60,56 +64,103 @@ def test_runtime_directory_must_be_on_tmpfs():
         watermark.check_runtime_directory(Path("/proc"))
 
 
-async def test_upgrade_finds_the_legacy_watermark_and_locks_out_the_old_release(
+async def start_member(directory, seed):
+    """Return the replica that a process starts with."""
+    async with open_disk(directory) as disk:
+        return await load_replica(disk, random.Random(seed))
+
+
+async def test_first_start_after_release_0_3_adopts_no_id_and_locks_that_release_out(
     tmp_path, monkeypatch
 ):
-    sample = shutil.copytree(SAMPLE, tmp_path / "sample")
-    disk = SqliteDisk(sample / "data", tmp_path / "watermark", sample / "watermark")
-    assert disk.read_watermark() is None
-    assert disk.read_legacy_watermark() in (sample / "watermark").read_bytes()
-    disk.delete_legacy_watermarks(lambda _: True)
-    assert disk.read_legacy_watermark() is None
-    await disk.close()
+    shutil.copytree(SAMPLE / "data", tmp_path / "data")
+    monkeypatch.setattr(watermark, "DEFAULT_RUNTIME_DIRECTORY", tmp_path)
+    digest = hashlib.blake2b(bytes((tmp_path / "data").resolve()), digest_size=12).hexdigest()
+    shutil.copy(SAMPLE / "watermark", tmp_path / f"topicring-{os.geteuid()}-{digest}.watermark")
+    upgraded, restarted = await start_member(tmp_path, 1), await start_member(tmp_path, 2)
+    async with open_disk(tmp_path) as disk:
+        assert (await disk.load()).identity != upgraded.identity == restarted.identity
+    assert upgraded.id_origin is restarted.id_origin is IdOrigin.LEGACY_WATERMARK
+
+    (tmp_path / "watermark").unlink()
+    assert (await start_member(tmp_path, 3)).id_origin is IdOrigin.START
     monkeypatch.setattr(records, "FORMAT_VERSION", 1)
     with pytest.raises(records.UnsupportedFormatError):
-        SqliteDisk(sample / "data", tmp_path / "watermark")
+        SqliteDisk(tmp_path / "data", tmp_path / "watermark")
 
 
-@pytest.mark.parametrize("is_newer", [False, True])
-async def test_legacy_watermark_counts_only_if_it_is_the_newer_one(tmp_path, is_newer):
-    sample = shutil.copytree(SAMPLE, tmp_path / "sample")
-    disk = SqliteDisk(sample / "data", tmp_path / "watermark", sample / "watermark")
-    disk.write_watermark(b"of a copy of the directory")
-    os.utime((tmp_path if is_newer else sample) / "watermark", (0, 0))
-    legacy = disk.read_legacy_watermark()
+@pytest.mark.parametrize("clock_step", [-3600, 0])
+async def test_original_directory_of_release_0_3_is_outdated_by_its_upgraded_copy(
+    tmp_path, clock_step
+):
+    shutil.copytree(SAMPLE / "data", tmp_path / "data")
+    copy = await start_member(tmp_path, 1)
+    async with open_disk(tmp_path) as disk:
+        mark = member_watermark.decode_watermark(disk.read_watermark())
+        mark = replace(mark, hard_state=HardState(9), last_position=(9, 99))
+        member_watermark.write_watermark(disk, mark)
+    write_time = (tmp_path / "watermark").stat().st_mtime + clock_step
+    os.utime(tmp_path / "watermark", (write_time, write_time))
+    shutil.rmtree(tmp_path / "data")
+    shutil.copytree(SAMPLE / "data", tmp_path / "data")
+
+    original = await start_member(tmp_path, 2)
+    assert original.identity != copy.identity
+    assert (original.lost_position, original.id_origin) == ((9, 99), IdOrigin.START)
+
+
+@pytest.mark.parametrize("event", ["write", "idle check", "stop"])
+async def test_unlinked_watermark_is_created_and_locked_again(tmp_path, event):
+    path = tmp_path / "run/watermark"
+    disk = SqliteDisk(tmp_path / "data", path)
+    disk.write_watermark(b"record")
+    shutil.rmtree(path.parent)
+    if event == "write":
+        disk.write_watermark(b"record")
+    elif event == "idle check":
+        await disk.measure_space()
+    if event != "stop":
+        with pytest.raises(PeerRunningError):
+            WatermarkFile(path)
     await disk.close()
-    assert (legacy is not None) == is_newer
+    with closing(WatermarkFile(path)) as file:
+        assert file.read() == b"record"
 
 
-async def test_start_on_a_copy_deletes_the_legacy_watermark_of_the_original(tmp_path, monkeypatch):
-    monkeypatch.setattr(watermark, "DEFAULT_RUNTIME_DIRECTORY", tmp_path)
-    copy = shutil.copytree(SAMPLE / "data", tmp_path / "copy")
-    original_path, foreign_path, unreadable_path, copy_path = (
-        watermark.get_legacy_watermark_path(tmp_path / name)
-        for name in ("original", "foreign", "unreadable", "copy")
-    )
-    shutil.copy(SAMPLE / "watermark", original_path)
-    record = records.encode_record("watermark", b"of another peer")
-    foreign_path.write_bytes(len(record).to_bytes(2, "little") + record)
-    unreadable_path.symlink_to(unreadable_path)
-    disk = SqliteDisk(copy, tmp_path / "watermark", copy_path)
-    await load_replica(disk, random.Random(1))
-    await disk.close()
-    assert foreign_path.exists() and not original_path.exists()
+@pytest.mark.parametrize("other_record", [None, b"of the other process"])
+async def test_member_id_is_given_up_if_another_process_holds_the_watermark(tmp_path, other_record):
+    async with open_disk(tmp_path) as disk:
+        disk.write_watermark(b"own")
+        (tmp_path / "watermark").unlink()
+        with closing(WatermarkFile(tmp_path / "watermark")) as other:
+            if other_record:
+                other.write(other_record)
+            with pytest.raises(DiskFailedError, match="same credentials"):
+                disk.write_watermark(b"own")
+            with pytest.raises(DiskFailedError, match="same credentials"):
+                await disk.load()
+        await disk.load()
+        assert disk.read_watermark() == other_record
+        disk.write_watermark(b"of a new id")
 
 
-@mark_open_bug("a start of 0.4.0 on a copy leaves only modification times to order the two")
-async def test_older_legacy_watermark_is_ignored_after_a_backward_clock_step(tmp_path):
-    sample = shutil.copytree(SAMPLE, tmp_path / "sample")
-    disk = SqliteDisk(sample / "data", tmp_path / "watermark", sample / "watermark")
-    disk.write_watermark(b"of a copy of the directory")
-    stepped_time = (sample / "watermark").stat().st_mtime - 60
-    os.utime(tmp_path / "watermark", (stepped_time, stepped_time))
-    legacy = disk.read_legacy_watermark()
-    await disk.close()
-    assert legacy is None, "open bug"
+async def test_member_id_is_given_up_if_another_process_has_come_and_gone(tmp_path):
+    async with open_disk(tmp_path) as disk:
+        disk.write_watermark(b"own")
+        (tmp_path / "watermark").unlink()
+        with closing(WatermarkFile(tmp_path / "watermark")) as other:
+            other.write(b"of the other process")
+        with pytest.raises(DiskFailedError, match="another member id"):
+            await disk.measure_space()
+        with pytest.raises(DiskFailedError, match="another member id"):
+            disk.write_watermark(b"own")
+        await disk.load()
+        assert disk.read_watermark() == b"of the other process"
+
+
+async def test_watermark_of_a_peer_that_has_left_is_not_created_again(tmp_path):
+    async with open_disk(tmp_path) as disk:
+        disk.write_watermark(b"own")
+        disk.delete_watermark()
+        await disk.measure_space()
+    assert not (tmp_path / "watermark").exists()
