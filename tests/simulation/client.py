@@ -16,6 +16,7 @@ from topicring.model import errors
 from topicring.model.api import DEFAULT_K, DEFAULT_READ_TIMEOUT, DEFAULT_WRITE_TIMEOUT
 from topicring.model.batch import build_batch
 from topicring.model.filters import compile_filter
+from topicring.model.keys import split_keys
 from topicring.model.query import Query
 from topicring.model.request_id import add_request_scope, generate_request_id
 from topicring.replica.messages import RowOutcome
@@ -246,7 +247,9 @@ class CheckedClient:
             return len(rows) > 0
         return None
 
-    async def list_page(self, start, limit, publisher=None, source=None, timeout=READ_TIMEOUT):
+    async def list_page(
+        self, start, limit, publisher=None, source=None, timeout=READ_TIMEOUT, on_keys=None
+    ):
         """Return the start of the next page: None after the last, and `start` after an error."""
         tick = self.history.take_tick()
         reply = await self._call_coordinator(
@@ -268,7 +271,19 @@ class CheckedClient:
         self._exchange.counters["listings"] += 1
         interval = Interval(start, next_start or KEY_SPACE_END)
         self.history.check_listing(interval, rows, tick, is_match)
+        if on_keys:
+            on_keys(split_keys(rows.key_data))
         return next_start
+
+    async def check_deletions(self, since, timeout, node=None):
+        """Return the result of the coordinator, or None after an error."""
+        check = await self._call_coordinator(
+            "deletion check",
+            self.history.take_tick(),
+            node,
+            lambda target: target.check_deletions(since, (), False, timeout),
+        )
+        return None if isinstance(check, Exception) else check
 
     def _record_results(self, label, tick, writes, results):
         """End the attempt that began at `tick`, and return the acknowledged `writes`."""

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import BinaryIO, TextIO, cast
 
 import click
+import msgspec
 
 from topicring.cli.file_options import (
     STANDARD_STREAM,
@@ -20,11 +21,14 @@ from topicring.cli.file_options import (
 from topicring.cli.interruption import report_interruption
 from topicring.cli.options import add_client_options
 from topicring.cli.progress import show_progress
+from topicring.cli.query import PARTIAL_EXIT_CODE
 from topicring.cli.terminal import check_standard_stream, print_json, print_line
-from topicring.client.files.exporting import export_descriptors, open_atomically
+from topicring.client.files.export_record import ANY_PUBLISHER
+from topicring.client.files.exporting import ExportResult, export_descriptors, open_atomically
 from topicring.client.files.formats import GZIP_SUFFIXES, FileFormat
 from topicring.client.files.streams import BlockingWriter, find_descriptor_path
 from topicring.client.sync_client import Client
+from topicring.model.api import parse_key_range
 from topicring.runtime.files import is_directory, path_exists
 
 
@@ -39,6 +43,11 @@ from topicring.runtime.files import is_directory, path_exists
 @add_format_option
 @click.option("--publisher", metavar="NAME", help="Export only this publisher's descriptors.")
 @click.option("--source", metavar="URL", help="Export only this source's descriptors.")
+@click.option(
+    "--allow-partial",
+    is_flag=True,
+    help="Save the reachable ranges, record the others in the file, and exit with 3.",
+)
 @add_client_options
 @defer_garbage_collection()
 @report_interruption("The export is incomplete.")
@@ -49,8 +58,12 @@ def run_export(
     file_format: FileFormat | None,
     publisher: str | None,
     source: str | None,
+    allow_partial: bool,
 ) -> None:
     """Write descriptors as JSON Lines, CSV, TSV or Parquet.
+
+    The file records its exchange, topic space, time and selection. The exit code is 3 if it was
+    written, but lacks a range or may lack a source that was updated meanwhile.
 
     \b
     Examples:
@@ -63,8 +76,8 @@ def run_export(
     file_format = file_format or infer_format(output, is_input=False)
     if file_format == "parquet" and output.suffix.lower() == ".gz":
         raise click.UsageError("Parquet is already compressed; remove .gz from --output")
+    is_stream = output == STANDARD_STREAM or descriptor_path is not None
     is_compressed = file_format != "parquet" and output.suffix.lower() in GZIP_SUFFIXES
-    changing_publishers: list[str] = []
     with (
         _open_descriptor(descriptor_path) if descriptor_path else _open_output(output) as file,
         _compress_output(file) if is_compressed else contextlib.nullcontext(file) as stream,
@@ -72,36 +85,51 @@ def run_export(
     ):
         if file_format == "parquet" and file.isatty():
             raise click.UsageError("Parquet is binary; pass --output FILE")
-        descriptor_count = export_descriptors(
+        result = export_descriptors(
             client,
             stream,
             file_format,
             publisher=publisher,
             source=source,
+            allows_partial=allow_partial,
+            # The next program of a pipeline expects a descriptor in every row.
+            omits_lone_record=is_stream and file_format != "parquet",
             on_progress=on_progress,
-            on_listing_limit=changing_publishers.extend,
         )
         # A message in the same file would corrupt the export. `nohup` merges both streams.
         is_in_stdout, is_in_stderr = (
             _is_same_file(file, each) for each in (sys.stdout, sys.stderr)
         )
-    warning = (
-        "These publishers wrote throughout the export, so it may lack a source whose vectors "
-        f"changed during every listing: {', '.join(changing_publishers)}."
-    )
-    if is_in_stdout:
-        if changing_publishers and not is_in_stderr:
-            print_line(warning, is_error=True)
+    record = result.record
+    if as_json and not is_in_stdout:
+        summary = {"exported": record.row_count, "output": str(output), "format": file_format}
+        if record.unproven_publishers:  # The name in release 0.5.0.
+            summary["changing_publishers"] = record.unproven_publishers
+        print_json(summary | msgspec.to_builtins(record))
+    elif not is_in_stdout:
+        print_line(f"Descriptors exported to {output}: {record.row_count:,}.")
+    if not is_in_stderr:
+        for line in _describe_gaps(result):
+            print_line(line, is_error=True)
+    if not record.is_complete:
+        raise click.exceptions.Exit(PARTIAL_EXIT_CODE)
+
+
+def _describe_gaps(result: ExportResult) -> Iterator[str]:
+    record = result.record
+    if record.missing_ranges:
+        ranges = ", ".join(map(repr, map(parse_key_range, record.missing_ranges)))
+        yield f"The export is partial. These ranges were unreachable: {ranges}."
+    if not record.unproven_publishers:
         return
-    if as_json:
-        summary = {"exported": descriptor_count, "output": str(output), "format": file_format}
-        if changing_publishers:
-            summary["changing_publishers"] = changing_publishers
-        print_json(summary)
-        return
-    print_line(f"Descriptors exported to {output}: {descriptor_count:,}.")
-    if changing_publishers:
-        print_line(warning)
+    prefix = "The export may lack a source that was updated meanwhile"
+    if not result.is_checked:
+        yield f"{prefix}: peers of release 0.5.0 cannot rule that out. Upgrade every peer."
+    elif ANY_PUBLISHER in record.unproven_publishers:
+        yield f"{prefix}: ranges merged, recovered or restarted during every listing. Repeat it."
+    else:
+        names = ", ".join(record.unproven_publishers)
+        yield f"{prefix}. These publishers deleted descriptors during every listing: {names}."
 
 
 def _compress_output(file: BinaryIO) -> BinaryIO:

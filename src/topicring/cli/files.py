@@ -1,4 +1,4 @@
-"""`topicring import` and `topicring sync`."""
+"""`topicring import` and `topicring sync`, and what `topicring restore` shares with them."""
 
 import contextlib
 import functools
@@ -22,7 +22,13 @@ from topicring.cli.interruption import report_interruption
 from topicring.cli.options import add_client_options, read_claims
 from topicring.cli.progress import show_progress
 from topicring.cli.terminal import check_standard_stream, escape_text, print_json, print_line
-from topicring.client.files.formats import GZIP_SUFFIXES, FileFormat, InvalidFileError, ReadOptions
+from topicring.client.files.formats import (
+    GZIP_SUFFIXES,
+    FileFormat,
+    InvalidFileError,
+    ProgressCallback,
+    ReadOptions,
+)
 from topicring.client.files.importing import import_file
 from topicring.client.files.limits import WriteLimits
 from topicring.client.files.numbers import SEPARATOR_NAMES
@@ -45,34 +51,43 @@ def _check_encoding(context: click.Context, parameter: click.Parameter, encoding
     return encoding
 
 
-def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
+def _add_column_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Add the options that select a catalog's metadata. `add_input_options` consumes them."""
+    options = (
+        click.option(
+            "--metadata-column",
+            "metadata_columns",
+            multiple=True,
+            metavar="NAME",
+            help="Also publish this column as metadata. Repeatable. The index is public.",
+        ),
+        click.option(
+            "--number-column",
+            "number_columns",
+            multiple=True,
+            metavar="NAME",
+            help="Like --metadata-column, but publish numbers instead of text.",
+        ),
+        click.option(
+            "--truncate",
+            "truncated_fields",
+            multiple=True,
+            metavar="NAME",
+            help="Shorten this field's text where a row's metadata exceeds 1 KiB. Repeatable.",
+        ),
+    )
+    for add_option in reversed(options):
+        command = add_option(command)
+    return command
+
+
+def add_input_options(command: Callable[..., None]) -> Callable[..., None]:
     """Add FILE and its options to `command`, which receives `reader` and `limits`."""
 
     @click.argument(
         "file", type=click.Path(exists=True, dir_okay=False, allow_dash=True, path_type=Path)
     )
     @add_format_option
-    @click.option(
-        "--metadata-column",
-        "metadata_columns",
-        multiple=True,
-        metavar="NAME",
-        help="Also publish this column as metadata. Repeatable. The index is public.",
-    )
-    @click.option(
-        "--number-column",
-        "number_columns",
-        multiple=True,
-        metavar="NAME",
-        help="Like --metadata-column, but publish numbers instead of text.",
-    )
-    @click.option(
-        "--truncate",
-        "truncated_fields",
-        multiple=True,
-        metavar="NAME",
-        help="Shorten this field's text where a row's metadata exceeds 1 KiB. Repeatable.",
-    )
     @click.option(
         "--encoding",
         default=ReadOptions.encoding,
@@ -93,20 +108,26 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
     @click.option(
         "--partial-export", is_flag=True, help="Accept an export that does not end in its last row."
     )
+    @click.option(
+        "--ignore-export-record",
+        is_flag=True,
+        help="Disregard the topic space and the coverage that an export records.",
+    )
     @add_remove_field_option
     @functools.wraps(command)
     def run_command(
         client: Client,
         file: Path,
         file_format: FileFormat | None,
-        metadata_columns: tuple[str, ...],
-        number_columns: tuple[str, ...],
-        truncated_fields: tuple[str, ...],
         encoding: str,
         decimal: str | None,
         dialect: str | None,
         na: str | None,
         partial_export: bool,
+        ignore_export_record: bool,
+        metadata_columns: tuple[str, ...] = (),
+        number_columns: tuple[str, ...] = (),
+        truncated_fields: tuple[str, ...] = (),
         **arguments: Any,
     ) -> None:
         options = ReadOptions(
@@ -120,6 +141,7 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
             is_na_empty=na == "empty" if na else None,
             has_gzip_suffix=file.suffix.lower() in GZIP_SUFFIXES,
             is_partial_export=partial_export,
+            ignores_export_record=ignore_export_record,
         )
         claims = read_claims(click.get_current_context().params["token"])
         publishers = PublisherResolver(claims.publisher, claims.is_administrator)
@@ -129,7 +151,8 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
         with click.open_file(file, "rb") as stream:
             exchange = client.get_exchange()
             reader = DescriptorReader(cast(BinaryIO, stream), exchange, options, publishers)
-            check_topic_space(exchange, client.topic_space)
+            if client.topic_space:  # Otherwise an export may declare it.
+                check_topic_space(exchange, client.topic_space)
             try:
                 command(client=client, reader=reader, limits=limits, **arguments)
             except InvalidFileError as error:
@@ -141,7 +164,8 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
 
 @click.command("import")
 @add_client_options
-@_add_input_options
+@_add_column_options
+@add_input_options
 @defer_garbage_collection()
 @report_interruption(
     "The rows that were already sent are registered, or may still be. Run it again to finish."
@@ -159,7 +183,7 @@ def run_import(
     labels). `title` and `metadata` are published too. Nothing is written unless every row is
     valid. An interrupted import can be repeated.
 
-    With an administrator token, an export is restored under its own publishers.
+    With an administrator token, an export keeps its own publishers. `restore` also deletes.
 
     \b
     Example:
@@ -181,25 +205,33 @@ def run_import(
     report.print_entries(as_json)
 
 
+def add_plan_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Add the options and the process settings of a command that calls `execute_plan`."""
+    command = report_interruption(
+        "The changes that were already sent are applied, or may still be. Run it again to finish."
+    )(command)
+    command = defer_garbage_collection()(command)
+    command = click.option(
+        "--max-delete",
+        type=click.IntRange(0),
+        metavar="N",
+        help="Withdraw at most N sources. Default: 10% of them, or 1% if they are over 100.",
+    )(command)
+    return click.option("--dry-run", is_flag=True, help="Print the changes, and write nothing.")(
+        command
+    )
+
+
 @click.command("sync")
 @add_client_options
-@_add_input_options
-@click.option("--dry-run", is_flag=True, help="Print the changes, and write nothing.")
-@click.option(
-    "--max-delete",
-    type=click.IntRange(0),
-    metavar="N",
-    help="Withdraw at most N sources. Default: 10% of them, or 1% if they are over 100.",
-)
+@_add_column_options
+@add_input_options
 @click.option(
     "--exact-vectors",
     is_flag=True,
     help="Replace a descriptor even if its vector differs only by rounding, which changes its id.",
 )
-@defer_garbage_collection()
-@report_interruption(
-    "The changes that were already sent are applied, or may still be. Run it again to finish."
-)
+@add_plan_options
 def run_sync(
     client: Client,
     as_json: bool,
@@ -221,9 +253,21 @@ def run_sync(
       topicring sync catalog.parquet --max-delete 500
     """
     options = SyncOptions(max_delete, removable_fields, exact_vectors, limits)
+    create_plan = functools.partial(plan_sync, client, reader, options)
+    execute_plan(client, reader, create_plan, dry_run, as_json)
+
+
+def execute_plan(
+    client: Client,
+    reader: DescriptorReader,
+    create_plan: Callable[[ProgressCallback], contextlib.AbstractContextManager[SyncPlan]],
+    dry_run: bool,
+    as_json: bool,
+) -> None:
+    """Apply the plan, or only check it, and print its summary."""
     with contextlib.ExitStack() as stack:
         with show_progress() as on_progress:
-            plan = stack.enter_context(plan_sync(client, reader, options, on_progress))
+            plan = stack.enter_context(create_plan(on_progress))
             if not dry_run:
                 plan.apply_changes(client, on_progress)
         _describe_plan(reader, plan, dry_run, as_json).print_entries(as_json)
@@ -273,6 +317,16 @@ class _Report:
         if reader.records.is_completeness_unverified:
             line = "The file has no end mark, so its completeness was not verified."
             self.add_entry("completeness_verified", False, line)
+        for record in reader.records.export_records:
+            if count := len(record.missing_ranges):
+                self.add_entry(
+                    "missing_ranges",
+                    record.missing_ranges,
+                    f"Ranges that the export lacks: {count:,}.",
+                )
+            if unproven := record.unproven_publishers:
+                line = f"The export may lack sources of these publishers: {', '.join(unproven)}"
+                self.add_entry("unproven_publishers", unproven, line)
         if title_row_count:
             self.lines.append(f"Title rows skipped above the header: {title_row_count}.")
         if ignored_columns:
@@ -295,6 +349,10 @@ def _describe_plan(
         report.fields |= counts
         text = ", ".join(f"{count:,} {name}" for name, count in counts.items())
         report.lines.append(f"{subject}: {text}.")
+    if count := len(plan.uncovered):
+        reason = plan.coverage.defect or "they are outside its selection or its proof"
+        line = f"Descriptors kept although the export lacks them, because {reason}: {count:,}."
+        report.add_entry("uncovered", count, line)
     if count := plan.kept_vector_count:
         line = f"Published vectors kept, because the file's differ only by rounding: {count:,}."
         report.add_entry("kept_vectors", count, line)

@@ -23,6 +23,7 @@ _COMMANDS = {
     "import": "files:run_import",
     "sync": "files:run_sync",
     "export": "export:run_export",
+    "restore": "restore:run_restore",
     "publishers": "publishers:show_publishers",
     "status": "status:show_status",
     "cluster": "cluster:manage_cluster",
@@ -52,6 +53,7 @@ _STRICT_COMMANDS = (
     "import",
     "sync",
     "export",
+    "restore",
     "publishers",
     "revoke",
 )

@@ -182,6 +182,7 @@ class AsyncClient:
         *,
         publisher: str | None = None,
         source: str | None = None,
+        key_range: api.KeyRange | None = None,
         durable: bool = False,
         page_size: int = api.MAX_PAGE_SIZE,
         timeout: float | None = None,
@@ -194,7 +195,7 @@ class AsyncClient:
         while True:
             page = await self._run_procedure(
                 procedures.get_page(
-                    self._session, cursor, page_size, publisher, source, timeout, durable
+                    self._session, cursor, page_size, publisher, source, timeout, durable, key_range
                 )
             )
             for descriptor in page.decode_descriptors():
@@ -208,6 +209,19 @@ class AsyncClient:
         """Return the count of each publisher that has descriptors, largest first."""
         return await self._run_procedure(
             procedures.count_descriptors(self._session, publisher, timeout)
+        )
+
+    async def check_deletions(
+        self,
+        since: dict[str, int] | None = None,
+        *,
+        skipped_ranges: Iterable[api.KeyRange] = (),
+        allow_partial: bool = False,
+        timeout: float | None = None,
+    ) -> api.DeletionCheck:
+        """Name the publishers with a deletion since the check whose `positions` are `since`."""
+        return await self._run_procedure(
+            procedures.check_deletions(self._session, since, skipped_ranges, allow_partial, timeout)
         )
 
     async def get_ring(self, *, timeout: float | None = None) -> api.Ring:

@@ -1,6 +1,6 @@
 """The single-request operations of the API, as procedures that both clients run."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import TypeVar
 from urllib.parse import urlencode
 
@@ -83,12 +83,15 @@ def get_page(
     source: str | None,
     timeout: float | None,
     is_durable: bool = False,
+    key_range: api.KeyRange | None = None,
 ) -> Procedure[EncodedPage]:
     if publisher is not None:
         validate_publisher(publisher)
     if source is not None:
         validate_source(source)
     parameters = {"limit": limit, "cursor": cursor, "publisher": publisher, "source": source}
+    if key_range is not None:
+        parameters |= {"start": key_range.start, "end": key_range.end}
     query = urlencode({name: value for name, value in parameters.items() if value is not None})
     call = Call(session, timeout, is_bulk=True)
     target = f"/v1/descriptors?{query}"
@@ -125,6 +128,18 @@ def count_descriptors(
     call = Call(session, timeout, is_bulk=True)
     response = yield from call.send_request("GET", target, None, api.PublisherList)
     return {each.name: each.descriptor_count for each in response.publishers}
+
+
+def check_deletions(
+    session: Session,
+    since: dict[str, int] | None,
+    skipped_ranges: Iterable[api.KeyRange],
+    allow_partial: bool,
+    timeout: float | None,
+) -> Procedure[api.DeletionCheck]:
+    body = encode_body(api.DeletionCheckRequest(since, allow_partial, list(skipped_ranges)))
+    call = Call(session, timeout, is_bulk=True)
+    return call.send_request("POST", "/v1/deletion-check", body, api.DeletionCheck)
 
 
 def get_status(session: Session, memory: bool, timeout: float | None) -> Procedure[api.Status]:

@@ -193,6 +193,7 @@ class Client:
         *,
         publisher: str | None = None,
         source: str | None = None,
+        key_range: api.KeyRange | None = None,
         durable: bool = False,
         page_size: int = api.MAX_PAGE_SIZE,
         timeout: float | None = None,
@@ -205,7 +206,7 @@ class Client:
         while True:
             page = self._run_procedure(
                 procedures.get_page(
-                    self._session, cursor, page_size, publisher, source, timeout, durable
+                    self._session, cursor, page_size, publisher, source, timeout, durable, key_range
                 )
             )
             yield from page.decode_descriptors()
@@ -217,6 +218,19 @@ class Client:
     ) -> dict[str, int]:
         """Return the count of each publisher that has descriptors, largest first."""
         return self._run_procedure(procedures.count_descriptors(self._session, publisher, timeout))
+
+    def check_deletions(
+        self,
+        since: dict[str, int] | None = None,
+        *,
+        skipped_ranges: Iterable[api.KeyRange] = (),
+        allow_partial: bool = False,
+        timeout: float | None = None,
+    ) -> api.DeletionCheck:
+        """Name the publishers with a deletion since the check whose `positions` are `since`."""
+        return self._run_procedure(
+            procedures.check_deletions(self._session, since, skipped_ranges, allow_partial, timeout)
+        )
 
     def get_ring(self, *, timeout: float | None = None) -> api.Ring:
         """Return the answering peer's map of the ring."""

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import build_partition
+from topicring.coordinator.deletions import check_deletions
 from topicring.coordinator.fair_queue import Ticket
 from topicring.coordinator.fanout import run_read
 from topicring.coordinator.leases import ReadClock
@@ -59,6 +60,7 @@ class Coordinator:
         )
         self._context.get_clock_error = get_clock_error
         self.start_query = functools.partial(start_search, self._context)
+        self.check_deletions = functools.partial(check_deletions, self._context)
         self.charge_rows = QuotaEnforcer(self._context).charge_rows
         self.admission = self._context.admission
         self.retry_budget = self._context.retry_budget
@@ -150,10 +152,11 @@ class Coordinator:
         source: str | None,
         timeout: float,
         needs_copies: bool = False,
+        end: bytes = KEY_SPACE_END,
     ) -> tuple[DescriptorBatch, bytes | None]:
         """Return a page of at most `limit` matches, and the `start` of the next page if any."""
         request = ScanRequest(
-            Interval(start, KEY_SPACE_END),
+            Interval(start, end),
             limit,
             publisher,
             source,

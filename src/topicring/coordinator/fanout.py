@@ -24,6 +24,8 @@ from topicring.replica.messages import (
     ClientSelectRequest,
     CountReply,
     CountRequest,
+    DeletionCheckReply,
+    DeletionCheckRequest,
     Redirect,
     ScanReply,
     ScanRequest,
@@ -43,8 +45,13 @@ MAX_UNANSWERED_RANGES = 8
 MIN_CALL_TIMEOUT = 1.0
 TIMER_RESOLUTION = 0.001
 
-Request = TypeVar("Request", bound=SearchRequest | SelectRequest | ScanRequest | CountRequest)
-Reply = TypeVar("Reply", bound=SearchReply | SelectReply | ScanReply | CountReply)
+Request = TypeVar(
+    "Request",
+    bound=SearchRequest | SelectRequest | ScanRequest | CountRequest | DeletionCheckRequest,
+)
+Reply = TypeVar(
+    "Reply", bound=SearchReply | SelectReply | ScanReply | CountReply | DeletionCheckReply
+)
 Result = TypeVar("Result")
 # The intervals that the plan still needed at the deadline; normally none.
 Outcome = list[Interval] | Exception

@@ -6,7 +6,7 @@ import msgspec
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.fanout import Fanout
-from topicring.curve.interval import KEY_SPACE_END, Interval
+from topicring.curve.interval import Interval
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import UnavailableError
 from topicring.model.keys import split_keys
@@ -21,7 +21,7 @@ async def run_scan(
     request: ScanRequest,
     positions: dict[bytes, LogPosition] | None = None,
 ) -> tuple[DescriptorBatch, bytes | None]:
-    """Return one page of matches and the key that follows it; None at the end of the key space.
+    """Return one page of matches and the key that follows it; None at the end of the interval.
 
     Add to `positions` the log position at which each match was read.
     """
@@ -33,7 +33,7 @@ async def run_scan(
         if positions is not None and position is not None:
             positions.update(dict.fromkeys(split_keys(batch.key_data), position))
     rows = DescriptorBatch.concatenate(plan.batches, context.manifest.dimensions)
-    return rows, None if plan.cursor == KEY_SPACE_END else plan.cursor
+    return rows, None if plan.cursor == request.interval.end else plan.cursor
 
 
 class ScanPlan:

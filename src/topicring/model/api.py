@@ -9,6 +9,9 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct, convert
 from msgspec.structs import asdict
 
+from topicring.curve.interval import KEY_SPACE_END, Interval
+from topicring.model.descriptor import parse_id
+from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
 
 DEFAULT_K = 20
@@ -136,6 +139,19 @@ class KeyRange(Struct, frozen=True, gc=False):
     end: str | None
 
 
+def describe_interval(interval: Interval) -> KeyRange:
+    end = None if interval.end == KEY_SPACE_END else interval.end.hex()
+    return KeyRange(interval.start.hex(), end)
+
+
+def parse_key_range(key_range: KeyRange) -> Interval:
+    start = parse_id(key_range.start, "start")
+    end = KEY_SPACE_END if key_range.end is None else parse_id(key_range.end, "end")
+    if start >= end:
+        raise InvalidRequestError(f"end must be above start {key_range.start}, got {key_range.end}")
+    return Interval(start, end)
+
+
 class Hit(Struct, frozen=True):
     id: str
     source: str
@@ -230,6 +246,26 @@ class DescriptorPage(Struct, frozen=True):
 
     descriptors: list[Descriptor]
     next_cursor: str | None
+
+
+class DeletionCheckRequest(Struct, forbid_unknown_fields=True):
+    """`since` is the `positions` of an earlier check. `skipped_ranges` are not checked."""
+
+    since: dict[str, Annotated[int, Meta(ge=0, le=2**63 - 1)]] | None = None
+    allow_partial: bool = False
+    skipped_ranges: list[KeyRange] = []
+
+
+class DeletionCheck(Struct, frozen=True):
+    """The publishers that had a descriptor deleted since the earlier check.
+
+    `publishers` is null if they are unknown. `positions` is null while the ring has a peer of
+    release 0.5.0. The result says nothing about the ids in `missing_ranges`.
+    """
+
+    positions: dict[str, int] | None
+    publishers: list[str] | None
+    missing_ranges: list[KeyRange]
 
 
 class Publisher(Struct, frozen=True, gc=False):

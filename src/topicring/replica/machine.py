@@ -18,6 +18,7 @@ from topicring.replica.commands import (
     decode_command,
 )
 from topicring.replica.conditions import RecentChanges
+from topicring.replica.deletions import RecentDeletions, find_affected_names
 from topicring.replica.directory import Directory
 from topicring.replica.handoff.steps import Release, SourceStep
 from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
@@ -40,6 +41,7 @@ class RangeMachine:
         # Set by a leader while it copies an interval: collects the writes that the copy may miss.
         self.captured_writes: list[Write] | None = None
         self.recent_changes = RecentChanges()
+        self.recent_deletions = RecentDeletions(self.state)
         self.issue_times = IssueTimeIndex()
         self._manifest = manifest
         self._directory = directory
@@ -57,6 +59,7 @@ class RangeMachine:
 
     def apply_entry(self, entry: Entry) -> object:
         self.recent_changes.record_entry(entry.index, self.pending.get(entry.index))
+        self.recent_deletions.record_entry(entry.index)
         if not entry.command:
             return None
         command = self.pending.pop(entry.index)
@@ -64,7 +67,9 @@ class RangeMachine:
             self._track_write(command, entry.index)
         if self.captured_writes is not None and isinstance(command, Write):
             self.captured_writes.append(command)
+        names = find_affected_names(self.state, command)
         result = apply_command(self.state, command, entry.index)
+        self.recent_deletions.record_command(entry.index, command, result, names)
         self._on_command(command)
         return result
 
@@ -112,6 +117,7 @@ class RangeMachine:
         self.unacknowledged = {state.last_write_index: None}
         self.issue_times = IssueTimeIndex()
         self.recent_changes = RecentChanges()
+        self.recent_deletions = RecentDeletions(state)
 
 
 def apply_command(state: RangeState, command: DecodedCommand, index: int) -> object:

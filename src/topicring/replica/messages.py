@@ -119,6 +119,23 @@ class CountReply(msgspec.Struct, array_like=True, tag=1):
     lease: LeaseClaim | None = None
 
 
+class DeletionCheckRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """Ask the owner of `interval.start` which publishers had a deletion in its log."""
+
+    interval: Interval
+    since: LogPosition | None  # That of another group stands for index 0. None asks for no names.
+    timeout: float
+    is_quorum_read: bool = False
+
+
+class DeletionCheckReply(msgspec.Struct, array_like=True, tag=1):
+    end: bytes  # The group owns the requested keys below it.
+    position: LogPosition  # Of the applied state.
+    publishers: list[str] | None  # None if they are unknown.
+    source_ids: list[GroupId]  # The groups from which this one has adopted keys since.
+    lease: LeaseClaim | None = None
+
+
 class MarkerRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     """Ask which of one publisher's sources may have a marker with a later issue time."""
 
@@ -270,6 +287,10 @@ READ_CLOCK: Method[None, ClockReading | None] = Method(23, None, ClockReading | 
 GET_LANDMARKS: Method[GroupId, Landmarks] = Method(24, GroupId, Landmarks, may_forward=True)
 COUNT_ROWS: Method[CountRequest, CountReply | Redirect] = Method(
     34, CountRequest, CountReply | Redirect, may_forward=True
+)
+# From protocol version 6 on.
+CHECK_DELETIONS: Method[DeletionCheckRequest, DeletionCheckReply | Redirect] = Method(
+    104, DeletionCheckRequest, DeletionCheckReply | Redirect, may_forward=True
 )
 LIST_MARKERS: Method[MarkerRequest, MarkerReply | Redirect] = Method(
     102, MarkerRequest, MarkerReply | Redirect, may_forward=True, ends_on_stall=True

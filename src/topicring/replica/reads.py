@@ -28,6 +28,7 @@ from topicring.replica.handoff.steps import Release
 from topicring.replica.messages import (
     MARKER_PUBLISHER,
     CountRequest,
+    DeletionCheckRequest,
     LeaseClaim,
     MarkerRequest,
     RawHit,
@@ -53,7 +54,15 @@ class Leased(Protocol):
     lease: LeaseClaim | None
 
 
-Request = TypeVar("Request", SearchRequest, SelectRequest, ScanRequest, CountRequest, MarkerRequest)
+Request = TypeVar(
+    "Request",
+    SearchRequest,
+    SelectRequest,
+    ScanRequest,
+    CountRequest,
+    DeletionCheckRequest,
+    MarkerRequest,
+)
 Reply = TypeVar("Reply", bound=Leased | Redirect)
 Pending = Collection[DecodedCommand]
 # Answers from the applied state, or returns None if a pending command could change the answer.

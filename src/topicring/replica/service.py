@@ -12,9 +12,11 @@ from topicring.model.clocks import ClockReading
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, MemberId, PeerInfo
 from topicring.replica.context import ReplicaContext
+from topicring.replica.deletions import may_change_deletions
 from topicring.replica.landmarks import LandmarkBuilder
 from topicring.replica.messages import (
     BULK_WRITE,
+    CHECK_DELETIONS,
     CONDITIONAL_BULK_WRITE,
     CONDITIONAL_WRITE,
     COUNT_ROWS,
@@ -29,6 +31,8 @@ from topicring.replica.messages import (
     ClientSelectRequest,
     CountReply,
     CountRequest,
+    DeletionCheckReply,
+    DeletionCheckRequest,
     Landmarks,
     LogPosition,
     MarkerReply,
@@ -89,6 +93,7 @@ class ReplicaService:
             context.endpoint.set_relay_check(method, self._check_writer_version)
         context.endpoint.register(GET_LANDMARKS, self._handle_landmarks)
         context.endpoint.register(COUNT_ROWS, self._handle_count)
+        context.endpoint.register(CHECK_DELETIONS, self._handle_deletion_check)
         context.endpoint.register(LIST_MARKERS, self._handle_markers)
         context.endpoint.register(REPORT_LOW_SPACE, self._handle_low_space)
         context.endpoint.register(REPORT_SPARE_BYTES, self._handle_spare_bytes)
@@ -172,8 +177,7 @@ class ReplicaService:
         self, replica: Replica, request: ScanRequest, pending: Pending
     ) -> ScanReply | Redirect | None:
         readable = find_readable_interval(replica.state, pending)
-        interval = None if readable is None else readable.intersect(request.interval)
-        if interval is None or interval.start != request.interval.start:
+        if (interval := _find_answerable_interval(readable, request.interval)) is None:
             return self._redirect_to_owners(request.interval)
         if reply := scan_table(replica.state, pending, request, interval):
             reply.position = LogPosition(replica.identity.group_id, replica.log.applied_index)
@@ -197,10 +201,34 @@ class ReplicaService:
         """Return a reply without counts. Any later state is fresh too, so a worker can count it."""
         if may_change_count(pending, request.publisher):
             return None
-        interval = replica.state.interval and replica.state.interval.intersect(request.interval)
-        if interval is None or interval.start != request.interval.start:
+        if (
+            interval := _find_answerable_interval(replica.state.interval, request.interval)
+        ) is None:
             return self._redirect_to_owners(request.interval)
         return CountReply({}, interval.end)
+
+    def _handle_deletion_check(
+        self, request: DeletionCheckRequest, _: Sender
+    ) -> DeletionCheckReply | Redirect | Awaitable[DeletionCheckReply | Redirect]:
+        if self.replica is None:
+            return self._redirect_to_owners(request.interval)
+        return read_fresh(self.replica, request, self._attempt_deletion_check)
+
+    def _attempt_deletion_check(
+        self, replica: Replica, request: DeletionCheckRequest, pending: Pending
+    ) -> DeletionCheckReply | Redirect | None:
+        if may_change_deletions(pending):
+            return None
+        if (
+            interval := _find_answerable_interval(replica.state.interval, request.interval)
+        ) is None:
+            return self._redirect_to_owners(request.interval)
+        position = LogPosition(replica.identity.group_id, replica.log.applied_index)
+        if (since := request.since) is None:
+            return DeletionCheckReply(interval.end, position, None, [])
+        since_index = since.index if since.group_id == position.group_id else 0
+        changes = replica.machine.recent_deletions.find_changes(since_index, position.index)
+        return DeletionCheckReply(interval.end, position, *changes)
 
     def _handle_markers(
         self, request: MarkerRequest, _: Sender
@@ -273,6 +301,11 @@ class ReplicaService:
         if replica and write.is_within(replica.state.interval):
             redirect.leader = _get_leader(replica)
         return redirect
+
+
+def _find_answerable_interval(owned: Interval | None, requested: Interval) -> Interval | None:
+    """Return the owned part of `requested`, or None unless it includes the first key."""
+    return owned.intersect(requested) if owned and requested.start in owned else None
 
 
 def _get_leader(replica: Replica | None) -> PeerInfo | None:

@@ -3,6 +3,7 @@ from click.testing import CliRunner
 
 from tests.unit.http.conftest import authority, server, verifier
 from topicring.cli.main import main
+from topicring.client.files import exporting, listing
 
 __all__ = ["authority", "server", "verifier"]
 
@@ -10,6 +11,8 @@ __all__ = ["authority", "server", "verifier"]
 @pytest.fixture
 def run_command(server, tmp_path_factory, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+    monkeypatch.setattr(exporting, "_format_current_time", lambda: "2030-01-01T00:00:00Z")
+    monkeypatch.setattr(listing, "_MAX_DELAY", 0)
     runner = CliRunner(env={"TOPICRING_URL": server.url, "TOPICRING_TOKEN": server.token})
 
     def run_command(*arguments, content=None):
@@ -18,3 +21,8 @@ def run_command(server, tmp_path_factory, monkeypatch):
         return runner.invoke(main, list(map(str, arguments)), content, catch_exceptions=False)
 
     return run_command
+
+
+@pytest.fixture
+def administrator(authority):
+    return "--token", authority.issue_token("root", is_administrator=True)

@@ -7,20 +7,11 @@ import os
 
 import pytest
 
+from tests.unit.files.support import HEADER, create_catalog, export_rows
 from topicring.client.errors import BulkWriteError
 from topicring.client.files import listing, writing
 from topicring.client.sync_client import Client
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
-
-HEADER = "source,v0,v1,v2,title\n"
-
-
-def create_catalog(row_count):
-    return HEADER + "".join(f"s{index},{index},0,0.125,Title\n" for index in range(row_count))
-
-
-def export_rows(run_command):
-    return [json.loads(line) for line in run_command("export").stdout.splitlines()]
 
 
 @pytest.mark.parametrize("command", ["import", "sync"])

@@ -6,7 +6,7 @@ import json
 import numpy as np
 import pytest
 
-from tests.unit.files.test_commands import HEADER, create_catalog, export_rows
+from tests.unit.files.support import HEADER, create_catalog, export_rows
 from tests.unit.http.fake_peer import create_record
 from topicring.client.files import importing
 from topicring.client.sync_client import Client
@@ -15,11 +15,6 @@ from topicring.model.errors import OutcomeUnknownError, UnavailableError
 
 LICENSED = "source,v0,v1,v2,title,licence\na,1,0,0,A,CC0\nb,2,0,0,B,CC-BY\nc,3,0,0,C,\n"
 FULL = {"a": {"title": "A", "licence": "CC0"}, "b": {"title": "B", "licence": "CC-BY"}}
-
-
-@pytest.fixture
-def administrator(authority):
-    return ("--token", authority.issue_token("root", is_administrator=True))
 
 
 def export_metadata(run_command):
@@ -162,7 +157,7 @@ def test_administrator_restores_export(
         assert len(gzip.decompress(path.read_bytes()).splitlines()) == len(before)
     server.coordinator.rows.clear()
 
-    assert "restore it with `import`" in run_command("sync", path, *administrator).stderr
+    assert "pass it to `restore`" in run_command("sync", path, *administrator).stderr
     assert export_rows(run_command) == []
     for _ in range(2):
         assert json.loads(run_command("import", path, "--json", *administrator).stdout) == {
@@ -191,9 +186,9 @@ def test_restore_checks_fields_of_every_publisher(
 def test_import_reports_what_differs_from_the_export(run_command, server, authority, administrator):
     server.register_descriptor([1, 2, 3], "s", authority.issue_token("bob"))
     content = run_command("export", "--format", "csv").stdout
-    result = run_command("import", *administrator, content=content + ",,t,,,1,2,3\n")
+    result = run_command("import", *administrator, content=content + ",,t,,,1,2,3,\n")
     assert "row 3 has no descriptor id" in result.stderr
-    result = run_command("import", *administrator, content=content.replace(",3\n", ",4\n"))
+    result = run_command("import", *administrator, content=content.replace(",2,3,", ",2,4,"))
     assert "Ids that differ from the file's: 1." in result.stdout
     assert "an export of bob" in run_command("import", content=content).stdout
 

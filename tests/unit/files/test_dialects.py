@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from hypothesis import given, settings, strategies
 
-from tests.unit.files.test_commands import export_rows
+from tests.unit.files.support import export_rows
 from tests.unit.files.test_misreads import read_metadata
 from tests.unit.files.test_reader import (
     CLEAN_CSV,
@@ -24,7 +24,7 @@ from topicring.client.files.exporting import export_descriptors
 from topicring.client.files.formats import InvalidFileError, ReadOptions
 from topicring.client.files.reader import DescriptorReader
 from topicring.client.files.sampling import read_sample
-from topicring.model.api import Descriptor
+from topicring.model.api import DeletionCheck, Descriptor
 
 ID = "0" * 96
 EXPORT_HEADER = "id,publisher,source,title,metadata,v0,v1\n"
@@ -133,8 +133,8 @@ def test_any_text_survives_export(text, file_format):
         def get_exchange(self):
             return EXCHANGE
 
-        def count_descriptors(self, **filters):
-            return {"alice": 2}
+        def check_deletions(self, since, **options):
+            return DeletionCheck({}, [], [])
 
         def list_descriptors(self, **filters):
             return iter([Descriptor(ID, text, "alice", metadata, [x, 2]) for x in (0, 1)])

@@ -14,9 +14,10 @@ import pyarrow.csv as arrow_csv
 import pyarrow.json as arrow_json
 import pytest
 
-from tests.unit.files.test_commands import create_catalog, export_rows
+from tests.unit.files.support import create_catalog, export_rows
 from topicring.cli import export
-from topicring.client.files import listing
+from topicring.client.files import listed_rows
+from topicring.client.files.export_record import RECORD_NAME
 from topicring.client.files.exporting import export_descriptors
 from topicring.client.files.formats import InvalidFileError, ReadOptions
 from topicring.client.files.importing import import_file
@@ -27,7 +28,7 @@ from topicring.client.sync_client import Client
 
 @pytest.fixture
 def client(server, run_command, monkeypatch):
-    monkeypatch.setattr(listing, "BATCH_ROW_COUNT", 2)
+    monkeypatch.setattr(listed_rows, "BATCH_ROW_COUNT", 2)
     run_command("import", content=create_catalog(4))
     with Client(server.url, server.token) as client:
         yield client
@@ -100,7 +101,17 @@ def test_other_programs_read_only_the_descriptors(client, run_command):
     assert [json.loads(line)["id"] for line in lines.splitlines()] == ids
     assert arrow_json.read_json(io.BytesIO(lines))["id"].to_pylist() == ids
     names = arrow_csv.read_csv(io.BytesIO(table)).column_names
-    assert names == ["id", "publisher", "source", "title", "metadata", "v0", "v1", "v2"]
+    assert names == [
+        "id",
+        "publisher",
+        "source",
+        "title",
+        "metadata",
+        "v0",
+        "v1",
+        "v2",
+        RECORD_NAME,
+    ]
 
 
 class ShortStream(io.BytesIO):
@@ -130,7 +141,7 @@ def test_short_writes_lose_nothing(client, file_format):
 
 def test_export_waits_for_non_blocking_pipe(client, run_command, monkeypatch):
     run_command("import", content=create_catalog(2_000))
-    monkeypatch.setattr(listing, "BATCH_ROW_COUNT", 2_000)
+    monkeypatch.setattr(listed_rows, "BATCH_ROW_COUNT", 2_000)
     read_descriptor, write_descriptor = os.pipe()
     os.set_blocking(write_descriptor, False)
     lines = []

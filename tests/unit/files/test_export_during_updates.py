@@ -1,188 +1,195 @@
-"""An export has a whole version of each source whose vectors change while it runs."""
+"""An export has a whole version of each source that is updated meanwhile, or reports the doubt."""
 
-import contextlib
 import errno
-import io
 import itertools
 import json
 import tempfile
-from collections import Counter
-from string import ascii_letters
-from unittest import mock
+from string import ascii_lowercase
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
-from tests.unit.files.test_export_completeness import client
-from topicring.client.files import listing
-from topicring.client.files.exporting import export_descriptors
-from topicring.client.files.formats import ignore_progress
+from tests.unit.files.support import create_catalog, decode_record, decode_rows, export_rows
+from tests.unit.http.fake_peer import create_intervals, create_record
+from topicring.client.files import listed_rows
+from topicring.client.files.listing import MAX_LISTING_COUNT, UNCHECKED_LISTING_COUNT
 from topicring.client.sync_client import Client
-from topicring.model.api import Descriptor
-from topicring.model.errors import OverloadedError, TopicringError
+from topicring.coordinator.deletions import DeletionCheck
+from topicring.model.api import describe_interval
+from topicring.server.http.routing import Router
 
-__all__ = ["client"]
+EVERY_LISTING = range(1, MAX_LISTING_COUNT + 1)
 
 
-def export_during_updates(client, monkeypatch, listing_numbers, stable_topic_count=0):
+@pytest.fixture
+def client(server, run_command):
+    run_command("import", content=create_catalog(4))
+    with Client(server.url, server.token) as client:
+        yield client
+
+
+def intercept_listings(monkeypatch, list_rows):
+    """Pass each listing's number and rows through `list_rows`. Return the publisher filters."""
+
+    def list_with_writes(client, **filters):
+        publishers.append(filters["publisher"])
+        return iter(list_rows(len(publishers), lambda: list(list_descriptors(client, **filters))))
+
+    list_descriptors, publishers = Client.list_descriptors, []
+    monkeypatch.setattr(Client, "list_descriptors", list_with_writes)
+    return publishers
+
+
+def hide_source(client, monkeypatch, listing_numbers, stable_topic_count=0):
     """In each given listing, a topic moves from the last position to one behind the cursor."""
 
-    def move_topic(old_id, vector):
-        new_id = client.register(vector, "moved")
-        client.delete(old_id)
-        return new_id
-
-    def list_during_update(**filters):
+    def move_topic(vector):
         nonlocal moved_id
-        if next(numbers) not in listing_numbers:
-            yield from list_descriptors(**filters)
-            return
-        yield from (row for row in list_descriptors(**filters) if row.id <= middle.id)
-        moved_id = move_topic(moved_id, first.vector)
-        yield from (row for row in list_descriptors(**filters) if row.id > middle.id)
-        moved_id = move_topic(moved_id, last.vector)
+        old_id, moved_id = moved_id, client.register(vector, "moved")
+        client.delete(old_id)
 
-    list_descriptors, numbers = client.list_descriptors, itertools.count(1)
-    first, middle, _, last = list_descriptors()
+    def list_rows(number, read_rows):
+        client.register([0, 0, 0], f"new{number}")  # It masks the hidden source in any count.
+        if number not in listing_numbers:
+            return read_rows()
+        rows = [row for row in read_rows() if row.id <= middle.id]
+        move_topic(first.vector)
+        rows += [row for row in read_rows() if row.id > middle.id]
+        move_topic(last.vector)
+        return rows
+
+    first, middle, _, last = client.list_descriptors()
     moved_id = client.register(last.vector, "moved")
     for index in range(stable_topic_count):
         client.register([9, 9, index], "moved")
-    monkeypatch.setattr(client, "list_descriptors", list_during_update)
-    stream = io.BytesIO()
-    row_count = export_descriptors(client, stream, "jsonl")
-    rows = list(map(json.loads, stream.getvalue().splitlines()))
-    assert [row["id"] for row in rows] == sorted({row["id"] for row in rows})
-    assert len(rows) == row_count
-    return [row for row in rows if row["source"] == "moved"], next(numbers) - 1
+    return intercept_listings(monkeypatch, list_rows)
 
 
 @pytest.mark.parametrize("stable_topic_count", [0, 2])
-@pytest.mark.parametrize("numbers", [{1}, {2}, {1, 2}, {1, 2, 3}, {2, 3, 4}, {1, 3, 4}])
-def test_export_has_topic_that_moves_meanwhile(client, monkeypatch, numbers, stable_topic_count):
-    rows, _ = export_during_updates(client, monkeypatch, numbers, stable_topic_count)
-    assert len(rows) == 1 + stable_topic_count
-
-
-@pytest.mark.parametrize("stable_topic_count", [0, 2])
-def test_export_fails_if_topic_moves_during_every_listing(client, monkeypatch, stable_topic_count):
-    with pytest.raises(TopicringError, match="export would be incomplete: publisher 'alice'"):
-        export_during_updates(client, monkeypatch, range(100), stable_topic_count)
-
-
-@mark_open_bug("it looks like a steady import")
-def test_export_has_source_that_always_moves_beside_registrations(client, monkeypatch):
-    register_before_each_listing(client, monkeypatch)
-    with contextlib.suppress(TopicringError):
-        assert export_during_updates(client, monkeypatch, range(100))[0], "open bug"
-
-
-def test_stale_counts_of_release_0_4_do_not_fail_export(client, monkeypatch):
-    def count_descriptors(publisher, timeout):
-        return {"alice": 4 if publisher else 5}
-
-    monkeypatch.setattr(client, "count_descriptors", count_descriptors)
-    assert export_descriptors(client, io.BytesIO(), "jsonl") == 4
-
-
-def test_unchanged_index_is_listed_twice(client, monkeypatch):
-    assert export_during_updates(client, monkeypatch, ())[1] == 2
-
-
-@pytest.mark.parametrize("stable_topic_count", [0, 2])
-def test_export_continues_while_count_shows_hidden_topic(client, monkeypatch, stable_topic_count):
-    rows, _ = export_during_updates(client, monkeypatch, range(12), stable_topic_count)
-    assert len(rows) == 1 + stable_topic_count
-
-
-def register_before_each_listing(client, monkeypatch):
-    def list_after_registration(**filters):
-        if filters:
-            client.register([0, 0, 0], f"new{next(indices)}")
-        return list_descriptors(**filters)
-
-    list_descriptors, indices = client.list_descriptors, itertools.count()
-    monkeypatch.setattr(client, "list_descriptors", list_after_registration)
-
-
-@pytest.mark.parametrize("numbers", [(), {2}, {2, 3}, {2, 3, 5}, range(12)])
-def test_registrations_do_not_mask_hidden_source(client, monkeypatch, numbers):
-    register_before_each_listing(client, monkeypatch)
-    rows, listing_count = export_during_updates(client, monkeypatch, numbers)
-    assert (len(rows), listing_count) == (1, 12)
-
-
-def test_withdrawal_does_not_mask_hidden_source(client, monkeypatch):
-    def count_after_withdrawal(**options):
-        if listings.call_count == 5:  # Two listings in two parts each, after the set-up's.
-            client.delete(withdrawn_id)
-        return count_descriptors(**options)
-
-    withdrawn_id = list(client.list_descriptors())[2].id
-    count_descriptors, listings = client.count_descriptors, mock.Mock(wraps=client.list_descriptors)
-    monkeypatch.setattr(client, "list_descriptors", listings)
-    monkeypatch.setattr(client, "count_descriptors", count_after_withdrawal)
-    assert export_during_updates(client, monkeypatch, {1, 2})[0]
-
-
-class GrowingExchange:
-    """Each of the `busy_publishers` gains a descriptor whenever it is listed."""
-
-    def __init__(self, busy_publishers):
-        self.busy_publishers, self.filters = busy_publishers, []
-        self.rows = [Descriptor("0" * 96, "s", "idle", {}, [0, 0])]
-
-    def list_descriptors(self, publisher, source):
-        self.filters.append(publisher)
-        for name in [publisher] if publisher else self.busy_publishers:
-            self.rows.append(Descriptor(f"{len(self.rows):096}"[::-1], "s", name, {}, [0, 0]))
-        rows = [row for row in self.rows if publisher in (None, row.publisher)]
-        return iter(sorted(rows, key=lambda row: row.id))
-
-    def count_descriptors(self, **options):
-        return Counter(row.publisher for row in self.rows)
-
-
-@pytest.mark.parametrize(("publishers", "full_listing_count"), [("ab", 2), (ascii_letters, 12)])
-def test_only_changing_publishers_are_listed_again(publishers, full_listing_count):
-    exchange, reported_names = GrowingExchange(publishers), []
-    (rows,) = listing.list_batches(exchange, None, None, ignore_progress, reported_names.extend)
-    assert rows == sorted(exchange.rows, key=lambda row: row.id)
-    assert exchange.filters.count(None) == full_listing_count
-    assert "idle" not in exchange.filters
-    assert reported_names == sorted(publishers)
-
-
-def test_summary_names_publisher_that_changed_in_every_listing(run_command, monkeypatch, tmp_path):
-    exchange = GrowingExchange(["portal"])
-    monkeypatch.setattr(Client, "list_descriptors", exchange.list_descriptors)
-    monkeypatch.setattr(Client, "count_descriptors", exchange.count_descriptors)
-    arguments = "export", "--output", tmp_path / "backup.jsonl"
-    assert "portal" in run_command(*arguments).stdout
-    assert json.loads(run_command(*arguments, "--json").stdout)["changing_publishers"] == ["portal"]
+@pytest.mark.parametrize("hidden_count", [0, 1, 4, MAX_LISTING_COUNT - 1])
+def test_listing_is_repeated_until_it_has_no_deletion(
+    client, run_command, monkeypatch, hidden_count, stable_topic_count
+):
+    filters = hide_source(client, monkeypatch, range(hidden_count + 1), stable_topic_count)
     result = run_command("export")
-    assert "portal" in result.stderr
-    assert all(json.loads(line) for line in result.stdout.splitlines())
+    rows, record = decode_rows(result.stdout), decode_record(result.stdout)
+    assert (result.exit_code, record["unproven_publishers"]) == (0, [])
+    assert [row["source"] for row in rows].count("moved") == 1 + stable_topic_count
+    assert [row["id"] for row in rows] == sorted({row["id"] for row in rows})
+    assert record["row_count"] == len(rows)
+    assert filters == [None] + ["alice"] * hidden_count
 
 
-def test_export_of_one_source_continues_while_it_is_absent(client, monkeypatch):
-    row = next(client.list_descriptors())
-    listings = itertools.chain([[]] * 6, itertools.repeat([row]))
-    monkeypatch.setattr(client, "list_descriptors", lambda **filters: iter(next(listings)))
-    assert export_descriptors(client, io.BytesIO(), "jsonl", source=row.source) == 1
+@pytest.mark.parametrize("options", [(), ("--publisher", "alice"), ("--source", "moved")])
+def test_source_that_always_moves_beside_registrations_is_reported(
+    client, run_command, monkeypatch, tmp_path, options
+):
+    hide_source(client, monkeypatch, EVERY_LISTING)
+    path = tmp_path / "backup.jsonl"
+    result = run_command("export", "--output", path, "--json", *options)
+    assert (result.exit_code, "every listing: alice." in result.stderr) == (3, True)
+    summary = json.loads(result.stdout)
+    assert summary["unproven_publishers"] == summary["changing_publishers"] == ["alice"]
+    assert decode_record(path.read_text())["unproven_publishers"] == ["alice"]
+    assert '"source":"moved","publisher"' not in path.read_text()
 
 
-def test_refused_count_confirms_no_listing(client, monkeypatch):
-    def refuse_count(**filters):
-        raise OverloadedError("busy")
+def test_proven_listing_replaces_the_earlier_ones(client, run_command, monkeypatch):
+    def list_rows(number, read_rows):
+        rows = read_rows()
+        if number == 1:
+            client.delete(rows[0].id)
+        return rows
 
-    monkeypatch.setattr(client, "count_descriptors", refuse_count)
-    assert export_during_updates(client, monkeypatch, {1, 2})[0]
+    intercept_listings(monkeypatch, list_rows)
+    assert len(export_rows(run_command)) == 3
 
 
-def test_refused_count_does_not_retract_earlier_mismatch(client, monkeypatch):
-    counts = mock.Mock(side_effect=[{"alice": 5}, *[OverloadedError("busy")] * 11])
-    monkeypatch.setattr(client, "count_descriptors", counts)
-    assert export_during_updates(client, monkeypatch, range(12))[0]
+def test_unproven_publisher_has_the_union_with_the_last_metadata(client, run_command, monkeypatch):
+    def list_rows(number, read_rows):
+        client.register([7, 7, 7], "edited", {"number": number})
+        descriptor_id = client.register([8, 8, 8], f"brief{number}")
+        rows = read_rows()
+        client.delete(descriptor_id)
+        return rows
+
+    intercept_listings(monkeypatch, list_rows)
+    metadata = {row["source"]: row["metadata"] for row in export_rows(run_command)}
+    assert len(metadata) == 4 + 1 + MAX_LISTING_COUNT
+    assert metadata["edited"] == {"number": MAX_LISTING_COUNT}
+
+
+@pytest.mark.parametrize(("names", "full_listing_count"), [("ab", 1), (ascii_lowercase, 12)])
+def test_only_deleting_publishers_are_listed_again(
+    client, server, authority, run_command, monkeypatch, names, full_listing_count
+):
+    def list_rows(number, read_rows):
+        server.coordinator.deleting_publishers += names
+        return read_rows()
+
+    for name in names:
+        server.register_descriptor([1, 2, 3], token=authority.issue_token(name))
+    filters = intercept_listings(monkeypatch, list_rows)
+    output = run_command("export").stdout
+    assert len(decode_rows(output)) == 4 + len(names)
+    assert decode_record(output)["unproven_publishers"] == list(names)
+    assert (filters.count(None), filters.count("alice")) == (full_listing_count, 0)
+
+
+@pytest.mark.parametrize(
+    ("check", "listing_count", "reason"),
+    [
+        (DeletionCheck({}, None), MAX_LISTING_COUNT, "merged"),
+        (DeletionCheck(None, None), UNCHECKED_LISTING_COUNT, "0.5.0"),
+        (None, UNCHECKED_LISTING_COUNT, "0.5.0"),
+    ],
+)
+def test_export_without_evidence_is_made_and_proves_no_publisher(
+    client, server, run_command, monkeypatch, check, listing_count, reason
+):
+    async def check_deletions(*arguments):
+        return check
+
+    def find_older_operations(router, path):
+        return {} if path == "/v1/deletion-check" else find_operations(router, path)
+
+    find_operations, server.coordinator.check_deletions = Router.find_operations, check_deletions
+    if check is None:
+        monkeypatch.setattr(Router, "find_operations", find_older_operations)
+    filters = intercept_listings(monkeypatch, lambda _, read_rows: read_rows())
+    result = run_command("export", "--allow-partial")
+    assert (result.exit_code, len(filters), reason in result.stderr) == (3, listing_count, True)
+    assert decode_record(result.stdout)["unproven_publishers"] == ["*"]
+    assert len(decode_rows(result.stdout)) == 4
+
+
+@pytest.mark.parametrize("failed_listing_number", [0, 1, 5])
+def test_partial_export_has_the_reachable_ranges(
+    client, server, run_command, monkeypatch, tmp_path, failed_listing_number
+):
+    """The range fails before the export, in its first listing, or in a repetition."""
+
+    def list_rows(number, read_rows):
+        if number == 1:
+            server.coordinator.deleting_publishers.append("alice")
+        if number == failed_listing_number:
+            server.coordinator.unreachable = [intervals[2]]
+        return read_rows()
+
+    for vector in itertools.product((-0.9, 0.1, 0.9), repeat=3):
+        client.register(vector, "spread")
+    rows, intervals = export_rows(run_command), create_intervals(4)
+    server.peer.set_records([create_record(*item) for item in enumerate(intervals)])
+    reachable_rows = [row for row in rows if bytes.fromhex(row["id"]) not in intervals[2]]
+    assert 0 < len(reachable_rows) < len(rows)
+    server.coordinator.unreachable = [] if failed_listing_number else [intervals[2]]
+    intercept_listings(monkeypatch, list_rows)
+    result = run_command("export", "--allow-partial", "--timeout", 0.5)
+    assert (result.exit_code, "unreachable: [8, c)" in result.stderr) == (3, True)
+    assert decode_rows(result.stdout) == (rows if failed_listing_number > 4 else reachable_rows)
+    missing, record = describe_interval(intervals[2]), decode_record(result.stdout)
+    assert record["missing_ranges"] == [{"start": missing.start, "end": missing.end}]
+    assert record["unproven_publishers"] == []
+    assert run_command("export", "--output", tmp_path / "a.csv", "--timeout", 0.5).exit_code == 1
 
 
 def test_full_temporary_directory_fails_export(client, run_command, monkeypatch):
@@ -190,7 +197,7 @@ def test_full_temporary_directory_fails_export(client, run_command, monkeypatch)
         raise OSError(errno.ENOSPC, "No space left on device")
 
     expected = run_command("export").stdout
-    monkeypatch.setattr(listing, "_MAX_BUFFERED_BYTES", 1, raising=False)
+    monkeypatch.setattr(listed_rows, "_MAX_BUFFERED_BYTES", 1)
     assert run_command("export").stdout == expected
     monkeypatch.setattr(tempfile, "TemporaryFile", refuse_file)
     result = run_command("export")

@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from tests.unit.files.test_commands import create_catalog
+from tests.unit.files.support import create_catalog, decode_rows, export_rows
 from tests.unit.files.test_reader import CLEAN_CSV, EXCHANGE
 from topicring.client.files.formats import ReadOptions
 from topicring.client.files.reader import DescriptorReader
@@ -53,7 +53,7 @@ def test_alias_of_standard_output_gets_no_summary(server, run_command):
         return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
     run_command("import", content=create_catalog(4))
-    assert export_to("/dev/stderr").stdout == run_command("export").stdout
+    assert decode_rows(export_to("/dev/stderr").stdout) == export_rows(run_command)
     assert export_to("/dev/fd/3").returncode != 0  # Not inherited.
 
 

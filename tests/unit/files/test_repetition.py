@@ -6,7 +6,7 @@ import pytest
 
 from tests.open_bugs import mark_open_bug
 from tests.unit.client.test_write_outcomes import proxied_server
-from tests.unit.files.test_commands import HEADER, create_catalog, export_rows
+from tests.unit.files.support import HEADER, create_catalog, export_rows
 from topicring.client.files import writing
 from topicring.client.sync_client import Client
 from topicring.model.errors import QuotaExceededError

@@ -13,10 +13,12 @@ import uvloop
 
 from tests.batches import get_payload
 from topicring.coordinator.admission import Admission
+from topicring.coordinator.deletions import DeletionCheck
 from topicring.coordinator.search import QueryAnswer
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, KEY_SPACE_END, Interval
 from topicring.gossip.range_map import RangeMap
 from topicring.model.batch import DescriptorBatch, build_batch
+from topicring.model.errors import UnavailableError
 from topicring.model.keys import split_keys
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.model.status import PeerStatus
@@ -36,6 +38,8 @@ class FakeCoordinator:
         self.dimensions = dimensions
         self.rows = {}
         self.missing = []
+        self.unreachable = []  # The intervals that fail a listing and a deletion check.
+        self.deleting_publishers = []  # One for each deleted row.
         self.searched = [KEY_SPACE]
         self.error = None  # Raised by every call.
         self.row_errors = []  # One is consumed for each written row; None lets the row through.
@@ -116,15 +120,19 @@ class FakeCoordinator:
         self._record_call(timeout)
         return self.rows.get(key) or DescriptorBatch.concatenate([], self.dimensions)
 
-    async def list_descriptors(self, start, limit, publisher, source, timeout, needs_copies=False):
+    async def list_descriptors(
+        self, start, limit, publisher, source, timeout, needs_copies=False, end=KEY_SPACE_END
+    ):
         self._record_call(timeout)
+        if any(Interval(start, end).overlaps(each) for each in self.unreachable):
+            raise UnavailableError("a range is unreachable")
         if needs_copies and self.durability_error:
             raise self.durability_error
         payloads = {key: json.loads(get_payload(row, 0)) for key, row in self.rows.items()}
         keys = sorted(
             key
             for key, payload in payloads.items()
-            if key >= start
+            if start <= key < end
             and publisher in (None, payload["publisher"])
             and source in (None, payload["source"])
         )
@@ -134,6 +142,13 @@ class FakeCoordinator:
     async def count_descriptors(self, publisher, timeout):
         names = (json.loads(get_payload(row, 0))["publisher"] for row in self.rows.values())
         return Counter(name for name in names if publisher in (None, name))
+
+    async def check_deletions(self, since, skipped, allows_partial, timeout):
+        missing = [each for each in self.unreachable if each not in skipped]
+        if missing and not allows_partial:
+            raise UnavailableError("a range is unreachable")
+        names = None if since is None else sorted(set(self.deleting_publishers[since[1] :]))
+        return DeletionCheck({1: len(self.deleting_publishers)}, names, missing)
 
     async def charge_rows(self, charge, timeout):
         self.charges.append(charge)
@@ -157,8 +172,10 @@ class FakeCoordinator:
     def _delete_row(self, key, publisher):
         if key not in self.rows:
             return RowOutcome.ABSENT
-        if publisher not in (None, json.loads(get_payload(self.rows[key], 0))["publisher"]):
+        owner = json.loads(get_payload(self.rows[key], 0))["publisher"]
+        if publisher not in (None, owner):
             return RowOutcome.FORBIDDEN
+        self.deleting_publishers.append(owner)
         del self.rows[key]
         return RowOutcome.APPLIED
 

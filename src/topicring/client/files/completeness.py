@@ -8,6 +8,7 @@ cell before a quoted `publisher` cell, which no rule of quoting produces in a he
 import re
 from collections.abc import Iterable, Iterator
 
+from topicring.client.files.export_record import RECORD_NAME
 from topicring.client.files.formats import FileFormat
 from topicring.curve.interval import KEY_BYTES
 
@@ -18,7 +19,11 @@ _CONTINUED_ROW = rf'{_ID}[,\t]"[\w.@-]+"[,\t]"'
 _CONTINUED_OBJECT = rf'{{"id":"{_ID}".*\d\] }}\s*\Z'
 _CONTINUED_PATTERN = re.compile(rf'id[,\t]"publisher"|{_CONTINUED_ROW}|{_CONTINUED_OBJECT}')
 _EXPORTED_LINE_PATTERN = re.compile(rf'{_HEADER}|"?{_ID}"?[,\t]"[^"]+"[,\t]"')
-_MARKED_START_PATTERN = re.compile(rf'(?=id[,\t]"publisher"){_HEADER}|{_CONTINUED_OBJECT}')
+# The only line of an export has no mark, but its record says so.
+_ONLY_OBJECT = rf'{{("id":"{_ID}",)?"{RECORD_NAME}":{{.*,"row_count":[01],"missing_ranges":'
+_MARKED_START_PATTERN = re.compile(
+    rf'(?=id[,\t]"publisher"){_HEADER}|{_CONTINUED_OBJECT}|{_ONLY_OBJECT}'
+)
 _UNMARKED_HEADER_PATTERN = re.compile(r'id[,\t]publisher|"id"[,\t]"publisher"')
 _QUOTED_ID_PATTERN = re.compile(rf'^"({_ID})"'.encode(), re.MULTILINE)
 _HEADER_START_PATTERN = re.compile(rb"\Aid(.)publisher")
@@ -48,7 +53,11 @@ def is_truncated_export(first_line: str, last_line: str) -> bool:
     """Rows below an unmarked header are by another program, which may quote selected columns."""
     if _CONTINUED_PATTERN.match(last_line) and not _UNMARKED_HEADER_PATTERN.match(first_line):
         return True
-    return is_exported_line(last_line) and not last_line.endswith(("\n", "\r"))
+    # The row of an export without descriptors starts with empty cells.
+    is_exported = is_exported_line(last_line) or (
+        last_line[:1] == "," and is_marked_export(first_line)
+    )
+    return is_exported and not last_line.endswith(("\n", "\r"))
 
 
 def _mark_lines(lines: bytes, file_format: FileFormat) -> bytes:

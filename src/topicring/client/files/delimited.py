@@ -12,6 +12,7 @@ from typing import NamedTuple
 from topicring.client.files.columns import Layout, Record, normalize_name
 from topicring.client.files.completeness import is_exported_line, is_marked_export
 from topicring.client.files.decoders import CSV_DECODER, DECODERS, EXPORT_DECODER, Decoder
+from topicring.client.files.export_record import RECORD_NAME
 from topicring.client.files.formats import InvalidFileError
 from topicring.client.files.numbers import is_truncated_number, split_list
 from topicring.client.files.publishers import get_exported_id
@@ -136,9 +137,13 @@ class DelimitedReader(TextRecordReader):
         last_rows: collections.deque[list[str]] = collections.deque(maxlen=_REFERENCE_ROW_COUNT)
         cells: list[str] = []
         line_number = header.line_count
+        record_index = header.names.index(RECORD_NAME) if RECORD_NAME in header.names else None
         try:
             for row_number, (cells, row_text, span) in enumerate(rows, header.row_number + 1):
                 line_number += span
+                if record_index is not None and len(cells) == column_count and cells[record_index]:
+                    self._add_export_record(cells[record_index].strip())
+                    cells[record_index] = ""
                 if _is_empty(cells):
                     continue
                 decoder.set_row(row_number, cells, row_text)

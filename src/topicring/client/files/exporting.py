@@ -4,15 +4,18 @@ import contextlib
 import errno
 import secrets
 import shutil
-from collections.abc import Callable, Iterable, Iterator
+import time
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 import msgspec
 
 from topicring.client.files.completeness import mark_continued_lines
+from topicring.client.files.export_record import ANY_PUBLISHER, RECORD_NAME, ExportRecord
 from topicring.client.files.formats import FileFormat, ProgressCallback, ignore_progress
-from topicring.client.files.listing import list_batches
+from topicring.client.files.listed_rows import ListedRows
+from topicring.client.files.listing import ProvenListing
 from topicring.client.files.streams import write_all
 from topicring.client.sync_client import Client
 from topicring.model.api import Descriptor
@@ -22,6 +25,11 @@ from topicring.runtime.files import is_regular_file, open_replacement, path_exis
 _FAILURE_MARKER = b"\nEXPORT FAILED\n"
 
 
+class ExportResult(NamedTuple):
+    record: ExportRecord
+    is_checked: bool  # False if a peer of release 0.5.0 prevented the proof.
+
+
 def export_descriptors(
     client: Client,
     stream: BinaryIO,
@@ -29,32 +37,43 @@ def export_descriptors(
     *,
     publisher: str | None = None,
     source: str | None = None,
+    allows_partial: bool = False,
+    omits_lone_record: bool = False,
     on_progress: ProgressCallback = ignore_progress,
-    on_listing_limit: Callable[[list[str]], None] | None = None,
-) -> int:
-    """Write the matching descriptors in id order, and return their count.
+) -> ExportResult:
+    """Write the matching descriptors in id order, with the record of what they prove.
 
     Output to a pipe cannot be retracted, so a failure appends a line that every reader refuses.
+    With `omits_lone_record`, a complete text export without descriptors has no row at all.
     """
-    descriptor_count = 0
-
-    def count_batches() -> Iterator[list[Descriptor]]:
-        nonlocal descriptor_count
-        for batch in list_batches(client, publisher, source, on_progress, on_listing_limit):
-            descriptor_count += len(batch)
-            yield batch
-
     try:
-        dimensions = client.get_exchange().dimensions
-        for chunk in _encode_batches(count_batches(), file_format, dimensions):
-            write_all(stream, chunk)
+        exchange, start_time = client.get_exchange(), _format_current_time()
+        with contextlib.closing(ListedRows()) as rows:
+            listing = ProvenListing(client, publisher, source, allows_partial)
+            listing.fill_rows(rows, on_progress)
+            unproven = listing.unproven_publishers
+            record = ExportRecord(
+                exchange_id=exchange.exchange_id,
+                topic_space=exchange.topic_space,
+                time=start_time,
+                publisher=publisher,
+                source=source,
+                row_count=rows.row_count,
+                missing_ranges=listing.missing_ranges,
+                unproven_publishers=[ANY_PUBLISHER] if unproven is None else sorted(unproven),
+            )
+            is_omitted = omits_lone_record and record.is_complete and not record.row_count
+            encoded_record = b"" if is_omitted else msgspec.json.encode(record)
+            batches = rows.read_batches(on_progress)
+            for chunk in _encode_batches(batches, encoded_record, file_format, exchange.dimensions):
+                write_all(stream, chunk)
         stream.flush()
     except BaseException:
         with contextlib.suppress(OSError):
             write_all(stream, _FAILURE_MARKER)
             stream.flush()
         raise
-    return descriptor_count
+    return ExportResult(record, listing.is_checked)
 
 
 @contextlib.contextmanager
@@ -79,15 +98,34 @@ def open_atomically(path: Path) -> Iterator[BinaryIO]:
             raise
 
 
+def _format_current_time() -> str:
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+
+
 def _encode_batches(
-    batches: Iterable[list[Descriptor]], file_format: FileFormat, dimensions: int
+    batches: Iterable[list[Descriptor]],
+    encoded_record: bytes,
+    file_format: FileFormat,
+    dimensions: int,
 ) -> Iterator[bytes]:
     if file_format == "jsonl":
-        return mark_continued_lines(map(msgspec.json.Encoder().encode_lines, batches), file_format)
+        return mark_continued_lines(_encode_json_lines(batches, encoded_record), file_format)
     # Imported here because loading pyarrow would slow every small export to JSON Lines.
     from topicring.client.files import tables
 
     if file_format == "parquet":
-        return tables.encode_parquet(batches, dimensions)
-    chunks = tables.encode_delimited(batches, dimensions, "," if file_format == "csv" else "\t")
+        return tables.encode_parquet(batches, encoded_record, dimensions)
+    delimiter = "," if file_format == "csv" else "\t"
+    chunks = tables.encode_delimited(batches, encoded_record, dimensions, delimiter)
     return mark_continued_lines(chunks, file_format)
+
+
+def _encode_json_lines(batches: Iterable[list[Descriptor]], record: bytes) -> Iterator[bytes]:
+    field = b'"%b":%b' % (RECORD_NAME.encode(), record)
+    chunks = map(msgspec.json.Encoder().encode_lines, batches)
+    if first_chunk := next(chunks, None):
+        # The field follows the id, because the line marks expect the id first and the vector last.
+        yield first_chunk.replace(b",", b",%b," % field, 1)
+    elif record:
+        yield b"{%b}\n" % field
+    yield from chunks

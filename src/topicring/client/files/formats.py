@@ -38,6 +38,7 @@ class ReadOptions:
     is_na_empty: bool | None = None  # None leaves it to the quoting of the header and the row.
     has_gzip_suffix: bool = False
     is_partial_export: bool = False
+    ignores_export_record: bool = False
     is_sample: bool = False  # No metadata is read, and the command's only option is --dialect.
 
     def format_remedy(self, edit: str, option: str) -> str:

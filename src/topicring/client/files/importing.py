@@ -57,6 +57,7 @@ def import_file(
                     "the file is empty, as a failed export or copy leaves it. If no row was "
                     "selected, pass --partial-export"
                 )
+            reader.declare_topic_space(client)
             removals.ambiguous_na_fields = reader.ambiguous_na_fields
             removals.struct_fields = reader.records.struct_fields
             replaced, added = comparison.find_required_writes(

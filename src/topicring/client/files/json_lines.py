@@ -8,6 +8,7 @@ import msgspec
 
 from topicring.client.files.columns import Record
 from topicring.client.files.completeness import is_marked_export
+from topicring.client.files.export_record import RECORD_NAME
 from topicring.client.files.formats import InvalidFileError
 from topicring.client.files.publishers import get_exported_id
 from topicring.client.files.records import TextRecordReader
@@ -25,6 +26,10 @@ class JsonLinesReader(TextRecordReader):
                 is_marked = is_marked_export(line)
             try:
                 fields = decode_object(line)
+                if RECORD_NAME in fields:
+                    self._add_export_record(fields.pop(RECORD_NAME))
+                    if not fields:
+                        continue
                 layout, cells = resolve_layout(tuple(fields)), tuple(fields.values())
             except (msgspec.DecodeError, RecursionError) as error:
                 yield row_number, None, _describe_error(line, error)

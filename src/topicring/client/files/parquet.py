@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 
 from topicring.client.files.arrow_values import convert_column, is_text
 from topicring.client.files.columns import Layout, Record
+from topicring.client.files.export_record import RECORD_NAME
 from topicring.client.files.field_removal import ANY_FIELD
 from topicring.client.files.formats import BATCH_ROW_COUNT, InvalidFileError
 from topicring.client.files.records import RecordReader
@@ -41,6 +42,7 @@ class ParquetReader(RecordReader):
             coerce_int96_timestamp_unit="us",  # In nanoseconds, the year 9999 overflows silently.
         )
         self._row_count = file.metadata.num_rows
+        self._add_export_record((file.schema_arrow.metadata or {}).get(RECORD_NAME.encode()))
         layout = self._resolve_layout(file.schema_arrow.names)
         fields = _get_used_fields(layout, file.schema_arrow)
         self.struct_fields = _find_struct_fields(layout, file.schema_arrow)

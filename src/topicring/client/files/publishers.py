@@ -31,7 +31,8 @@ class PublisherResolver:
         self.token_publisher = token_publisher
         self.exported_publishers: set[str] = set()
         self.is_restore = False  # Some row keeps a publisher other than the token's.
-        self._is_administrator = is_administrator
+        self.is_administrator = is_administrator
+        self.keeps_publishers = is_administrator  # `restore` sets it for any token.
         self._unexported_row_number: int | None = None
 
     def resolve_publisher(
@@ -44,7 +45,7 @@ class PublisherResolver:
         publisher: str = cells[index]
         if not (isinstance(publisher, str) and publisher in self.exported_publishers):
             self._add_publisher(row_number, layout.names[index], publisher)
-        return publisher if self._is_administrator else self.token_publisher
+        return publisher if self.keeps_publishers else self.token_publisher
 
     def get_only_publisher(self) -> str | None:
         """Return the publisher of all rows so far, or None if they have several."""
@@ -66,11 +67,11 @@ class PublisherResolver:
         except InvalidRequestError as error:
             raise CellError(column, error) from None
         self.exported_publishers.add(publisher)
-        if self._is_administrator:
+        if self.keeps_publishers:
             self.is_restore |= publisher != self.token_publisher
         elif len(self.exported_publishers) > 1:
             raise InvalidFileError(
                 f"row {row_number}, column {column!r}: the file is an export of several publishers "
-                f"({', '.join(sorted(self.exported_publishers))}); restore it with `import` and an "
-                "administrator token, or create it with `topicring export --publisher NAME`"
+                f"({', '.join(sorted(self.exported_publishers))}); pass it to `restore`, or "
+                "create it with `topicring export --publisher NAME`"
             )

@@ -11,6 +11,7 @@ from topicring.client.files.cells import CellParser
 from topicring.client.files.columns import EXPORT_NAMES, Layout, Record, normalize_name
 from topicring.client.files.decoders import DECODERS, WRITER_DECODERS
 from topicring.client.files.delimited import DelimitedReader
+from topicring.client.files.export_record import RECORD_NAME
 from topicring.client.files.formats import (
     CellError,
     InvalidFileError,
@@ -23,10 +24,12 @@ from topicring.client.files.numbers import NumberParser
 from topicring.client.files.publishers import PublisherResolver, get_exported_id
 from topicring.client.files.records import RecordReader
 from topicring.client.files.rows import Row, pack_vectors
+from topicring.client.sync_client import Client
 from topicring.model import api
 from topicring.model.descriptor import EMPTY_METADATA
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Metric
+from topicring.model.topic_space import check_topic_space
 from topicring.model.vectors import MAX_MAGNITUDE, canonicalize_vector, canonicalize_vectors
 
 MAX_REPORTED_ROWS = 20
@@ -57,6 +60,7 @@ class DescriptorReader:
         self.publishers = publishers or PublisherResolver("")
         self._has_publishers = publishers is not None
         self.records = _get_reader_type(options)(stream, exchange, options)
+        self._exchange = exchange
         self._options = options
         self._dimensions = exchange.dimensions
         self._metric = cast(Metric, exchange.metric)
@@ -66,7 +70,7 @@ class DescriptorReader:
 
     @property
     def ignored_columns(self) -> list[str]:
-        used_names = EXPORT_NAMES if self.publishers.is_restore else ()
+        used_names = RECORD_NAME, *(EXPORT_NAMES if self.publishers.is_restore else ())
         return [name for name in self._ignored_columns if normalize_name(name) not in used_names]
 
     @property
@@ -104,6 +108,12 @@ class DescriptorReader:
                 f"--{option}-column {name!r} is not in the file; "
                 f"the unused columns are {self.ignored_columns}"
             )
+
+    def declare_topic_space(self, client: Client) -> None:
+        """Give an undeclared `client` the space of the export that was read. Raise if unfit."""
+        if records := self.records.export_records:
+            client.topic_space = client.topic_space or records[0].topic_space
+        check_topic_space(self._exchange, client.topic_space)
 
     def _parse_records(self, records: Iterable[Record], parser: CellParser) -> Iterator[_ParsedRow]:
         previous_layout = None

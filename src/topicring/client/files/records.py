@@ -12,6 +12,7 @@ from xxhash import xxh3_64
 
 from topicring.client.files.columns import Layout, Record, resolve_layout
 from topicring.client.files.completeness import is_truncated_export
+from topicring.client.files.export_record import IGNORE_HINT, ExportRecord, decode_record
 from topicring.client.files.formats import InvalidFileError, ReadOptions
 from topicring.client.files.signatures import GZIP_SIGNATURE, HEAD_BYTES, describe_mismatch
 from topicring.client.files.streams import BlockingReader
@@ -42,6 +43,7 @@ class RecordReader(ABC):
         self._version = _read_version(self._stream)
         self._exchange = exchange
         self._options = options
+        self.export_records: list[ExportRecord] = []  # Concatenated exports have several.
 
     @abstractmethod
     def read_records(self) -> Iterator[Record]:
@@ -58,6 +60,18 @@ class RecordReader(ABC):
                 "the file's content, modification time or size changed while it was read; "
                 "wait for its writer"
             )
+
+    def _add_export_record(self, value: object) -> None:
+        if not value or self._options.ignores_export_record or self._options.is_sample:
+            return
+        record, topic_space = decode_record(value), self._exchange.topic_space
+        if record.topic_space != topic_space:
+            raise InvalidFileError(
+                f"the export has the topic space {record.topic_space!r:.80}, and the exchange has "
+                f"{topic_space!r}; vectors of different models are not comparable. If both names "
+                f"mean the same model, {IGNORE_HINT}"
+            )
+        self.export_records.append(record)
 
     def _check_signature(self, stream: io.BufferedReader | gzip.GzipFile) -> None:
         if reason := describe_mismatch(stream.peek(HEAD_BYTES), self._options):

@@ -11,6 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.client.files.checkpoint import SyncCheckpoint
+from topicring.client.files.coverage import Coverage
+from topicring.client.files.export_record import ANY_PUBLISHER
 from topicring.client.files.field_removal import FieldRemovals
 from topicring.client.files.formats import InvalidFileError, ProgressCallback, ignore_progress
 from topicring.client.files.importing import FIELD_REMEDY
@@ -43,18 +45,31 @@ class SyncOptions:
     removable_fields: tuple[str, ...] = ()
     has_exact_vectors: bool = False
     limits: WriteLimits = NO_LIMITS
+    field_remedy: str = FIELD_REMEDY
 
 
 class SyncPlan:
-    """The difference between the rows of a file and the published descriptors."""
+    """The difference between the rows of a file and the published descriptors.
+
+    Both tables hold the rows of `publisher`, or of all publishers if it is None.
+    """
 
     def __init__(
-        self, rows: RowTable, published: RowTable, reader: DescriptorReader, options: SyncOptions
+        self,
+        rows: RowTable,
+        published: RowTable,
+        publisher: str | None,
+        coverage: Coverage,
+        reader: DescriptorReader,
+        options: SyncOptions,
     ) -> None:
+        self.coverage = coverage
+        self._names_publishers = publisher != reader.publishers.token_publisher
+        self._is_file_empty = not (reader.row_count or reader.records.export_records)
         self.removals = FieldRemovals(options.removable_fields)
         self.removals.ambiguous_na_fields = reader.ambiguous_na_fields
         self.removals.struct_fields = reader.records.struct_fields
-        self._checkpoint = SyncCheckpoint(reader.exchange_id, reader.publishers.token_publisher)
+        self._checkpoint = SyncCheckpoint(reader.exchange_id, publisher or ANY_PUBLISHER)
         # The checks see the catalog as it was before an unfinished run.
         self._is_original = ~self._checkpoint.find_registrations(published.hashes["identity"])
         self._rows = rows
@@ -73,7 +88,9 @@ class SyncPlan:
         self.registrations = np.concatenate([indices[is_changed], indices[is_new]])
         self._replaced = matches[is_changed]
         self._added = indices[is_new]
-        self.deletions = self._find_unmatched_descriptors(matches)
+        unmatched = self._find_unmatched_descriptors(matches)
+        is_covered = coverage.find_covered_rows(published, unmatched)
+        self.deletions, self.uncovered = unmatched[is_covered], unmatched[~is_covered]
         self._compare_moved_sources(indices, matches)
         self._count_sources(indices)
         # A row that is truncated inside its last cell still parses, but equals no published row.
@@ -108,11 +125,13 @@ class SyncPlan:
             sufficient_limit = self.count_sources("withdrawn")
             if _is_large_loss(self._omitted_topic_count, len(self._published)):
                 sufficient_limit = max(sufficient_limit, self._omitted_topic_count)
+            is_partial = self.coverage.has_missing_ranges
+            condition = "they are to be deleted" if is_partial else "the file is complete"
             raise SyncRefusedError(
                 f"{reason}; nothing was written. "
-                f"If the file is complete, pass --max-delete {sufficient_limit}"
+                f"If {condition}, pass --max-delete {sufficient_limit}"
             )
-        self.removals.check_allowed(FIELD_REMEDY)
+        self.removals.check_allowed(self._options.field_remedy)
         self._check_quota()
 
     def apply_changes(self, client: Client, on_progress: ProgressCallback) -> None:
@@ -130,6 +149,7 @@ class SyncPlan:
             replacement_count=len(self._replaced),
             new_count=len(self._added),
             free_quota=self._check_quota(),
+            is_restore=self._names_publishers,
         )
         deleted_rows = self._published.read_rows(self.deletions)
         delete_rows(client, deleted_rows, len(self.deletions), on_progress)
@@ -214,7 +234,8 @@ class SyncPlan:
                 _find_sources(published_sources[self._is_original], touched)[0],
                 _find_sources(published_sources[is_retained], touched)[0],
             )
-        omitted_counts = np.maximum(old_counts - new_counts, 0)
+        kept_counts = _find_sources(published_sources[self.uncovered], touched)[0]
+        omitted_counts = np.maximum(old_counts - kept_counts - new_counts, 0)
         self._omitted_count = int(omitted_counts.sum())
         self._omitted_topic_count = int(omitted_counts[~is_withdrawn].sum())
         self._source_count = _count_distinct(published_sources)
@@ -228,8 +249,13 @@ class SyncPlan:
         if max_delete is not None:
             if withdrawn_count > max_delete:
                 return f"{withdrawal}, more than --max-delete {max_delete}"
-        elif not len(self._rows):
+        elif self._is_file_empty:
             return "the file is empty"
+        elif omitted_count and self.coverage.has_missing_ranges:
+            return (
+                f"the export lacks a range, which may have held the earlier vectors of "
+                f"{omitted_count:,} descriptors that it omits"
+            )
         elif 100 * withdrawn_count > MAX_WITHDRAWN_PERCENT * self._source_count:
             return f"{withdrawal}, more than {MAX_WITHDRAWN_PERCENT}%"
         elif _is_large_loss(withdrawn_count, self._source_count):
@@ -259,11 +285,27 @@ def plan_sync(
             if publishers.is_restore:
                 raise InvalidFileError(
                     "the file is an export of other publishers, and `sync` changes only the "
-                    f"descriptors of {publishers.token_publisher!r}; restore it with `import`"
+                    f"descriptors of {publishers.token_publisher!r}; pass it to `restore`"
                 )
             rows.append_rows(batch)
+        reader.declare_topic_space(client)
         published = listing.wait_for_table(on_progress)
-        yield SyncPlan(rows, published, reader, options)
+        coverage = _build_coverage(reader)
+        yield SyncPlan(rows, published, publishers.token_publisher, coverage, reader, options)
+
+
+def _build_coverage(reader: DescriptorReader) -> Coverage:
+    """The user may have edited an export, and may publish it in another exchange or name."""
+    records, publishers = reader.records.export_records, reader.publishers
+    name = min(publishers.exported_publishers, default=publishers.token_publisher)
+    for record in records:
+        has_same_ids = (record.exchange_id, name) == (
+            reader.exchange_id,
+            publishers.token_publisher,
+        )
+        if record.missing_ranges and not has_same_ids:
+            return Coverage(defect="its missing ranges are those of another exchange or publisher")
+    return Coverage(records, name)
 
 
 def _is_large_loss(count: int, total: int) -> bool:

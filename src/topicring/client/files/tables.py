@@ -11,6 +11,7 @@ import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 
 from topicring.client.files.columns import get_axis_names
+from topicring.client.files.export_record import RECORD_NAME
 from topicring.client.files.spreadsheet import escape_cell
 from topicring.model.api import Descriptor
 from topicring.model.vectors import Vectors
@@ -22,12 +23,14 @@ _DOUBLE_ROUNDED_MAGNITUDE = np.uint32(0x15AE43FD).view(np.float32)
 
 
 def encode_delimited(
-    batches: Iterable[Sequence[Descriptor]], dimensions: int, delimiter: str
+    batches: Iterable[Sequence[Descriptor]], record: bytes, dimensions: int, delimiter: str
 ) -> Iterator[bytes]:
-    names = [*(name for name, _ in _TEXT_FIELDS), *get_axis_names(dimensions)]
+    """`record` fills the last cell of the first row, which without descriptors has no other."""
+    names = [*(name for name, _ in _TEXT_FIELDS), *get_axis_names(dimensions), RECORD_NAME]
     yield f"{delimiter.join(names)}\n".encode()
     buffer = io.BytesIO()
     options = arrow_csv.WriteOptions(include_header=False, delimiter=delimiter)
+    record_cell: str | None = record.decode()
     for batch in batches:
         # An id, a publisher and a JSON object never start with a formula character.
         ids, publishers, sources, titles, metadata = _get_text_columns(batch)
@@ -36,15 +39,24 @@ def encode_delimited(
         vectors = _get_vectors(batch)
         needs_float64 = _DOUBLE_ROUNDED_MAGNITUDE in np.abs(vectors)
         axes = vectors.T.astype(np.float64 if needs_float64 else np.float32, order="C")
-        table = pa.table([ids, publishers, sources, titles, metadata, *axes], names)
+        records = pa.array([record_cell, *[None] * (len(batch) - 1)], pa.string())
+        table = pa.table([ids, publishers, sources, titles, metadata, *axes, records], names)
         arrow_csv.write_csv(table, buffer, options)
+        yield _drain_buffer(buffer)
+        record_cell = None
+    if record_cell:
+        empty_cells = [pa.array([None], pa.string())] * (len(names) - 1)
+        arrow_csv.write_csv(pa.table([*empty_cells, [record_cell]], names), buffer, options)
         yield _drain_buffer(buffer)
 
 
-def encode_parquet(batches: Iterable[Sequence[Descriptor]], dimensions: int) -> Iterator[bytes]:
+def encode_parquet(
+    batches: Iterable[Sequence[Descriptor]], record: bytes, dimensions: int
+) -> Iterator[bytes]:
     """pyarrow writes a valid footer even after a failure, so it must not have the real output."""
     buffer = io.BytesIO()
-    schema = pa.schema([*_TEXT_FIELDS, ("vector", pa.list_(pa.float32(), dimensions))])
+    fields = [*_TEXT_FIELDS, ("vector", pa.list_(pa.float32(), dimensions))]
+    schema = pa.schema(fields, metadata={RECORD_NAME: record})
     with pq.ParquetWriter(
         buffer, schema, compression="zstd", use_dictionary=["publisher"], write_page_checksum=True
     ) as writer:

@@ -27,6 +27,8 @@ _PARAMETERS: dict[str, tuple[Schema, str]] = {
     "cursor": ({"type": "string"}, "The previous page's next_cursor. Repeat its filters."),
     "publisher": (PUBLISHER_SCHEMA, "Only this publisher's descriptors."),
     "source": (SOURCE_SCHEMA, "Only descriptors with exactly this source."),
+    "start": (ID_SCHEMA, "Only ids from this one on."),
+    "end": (ID_SCHEMA, "Only ids below this one."),
     "except": (ID_SCHEMA, "The id of one descriptor of the source, which is kept."),
     "topic_space": ({"type": "string"}, "That of your vectors. The exchange refuses another."),
     "durable": ({"type": "boolean"}, "Fail unless the listed state is on 3 disks."),

@@ -1,18 +1,22 @@
-"""Look-ups and listings."""
+"""Look-ups, listings, counts and deletion checks."""
 
+import re
 from collections.abc import Mapping
+
+import msgspec
 
 from topicring.coordinator.admission import Demand, estimate_read
 from topicring.coordinator.coordinator import Coordinator
-from topicring.curve.interval import KEY_SPACE_START
+from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START
 from topicring.model import api, error_texts
 from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
-from topicring.model.errors import NotFoundError
+from topicring.model.errors import InvalidRequestError, NotFoundError
 from topicring.model.manifest import Manifest
+from topicring.model.ring import GroupId
 from topicring.server.http.bodies import Body
 from topicring.server.http.cursor import decode_cursor, encode_cursor
-from topicring.server.http.decoding import SLICE_ITEM_COUNT
+from topicring.server.http.decoding import SLICE_ITEM_COUNT, decode_body
 from topicring.server.http.parameters import parse_boolean, parse_integer
 from topicring.server.http.queries import QueryHandlers
 from topicring.server.http.responses import (
@@ -26,9 +30,20 @@ from topicring.server.metrics import Metrics
 # Of the JSON text, which is larger than the rows that the coordinator limits.
 MAX_PAGE_BYTES = 8 << 20
 
+_DELETION_CHECK_DECODER = msgspec.json.Decoder(api.DeletionCheckRequest)
+_GROUP_ID_PATTERN = re.compile("[0-9a-f]{16}")
+
 
 def _estimate_page(_: int, __: Body, parameters: Mapping[str, str]) -> Demand:
     return estimate_read(parse_integer(parameters, "limit", api.DEFAULT_PAGE_SIZE))
+
+
+def _parse_group_id(text: str) -> GroupId:
+    if not _GROUP_ID_PATTERN.fullmatch(text):
+        raise InvalidRequestError(
+            f"since must be the positions of an earlier check, got the key {text[:80]!r}"
+        )
+    return int(text, 16)
 
 
 class ReadHandlers:
@@ -56,7 +71,16 @@ class ReadHandlers:
                 self._list_descriptors,
                 "read",
                 api.DescriptorPage,
-                parameters=("limit", "cursor", "publisher", "source", "durable", "timeout_ms"),
+                parameters=(
+                    "limit",
+                    "cursor",
+                    "publisher",
+                    "source",
+                    "start",
+                    "end",
+                    "durable",
+                    "timeout_ms",
+                ),
                 estimate_demand=_estimate_page,
             ),
             Operation(
@@ -67,6 +91,16 @@ class ReadHandlers:
                 "read",
                 api.PublisherList,
                 parameters=("publisher", "timeout_ms"),
+                estimate_demand=lambda *_: estimate_read(api.MAX_PAGE_SIZE),
+            ),
+            Operation(
+                "check_deletions",
+                "POST",
+                "/v1/deletion-check",
+                self._check_deletions,
+                "read",
+                api.DeletionCheck,
+                api.DeletionCheckRequest,
                 estimate_demand=lambda *_: estimate_read(api.MAX_PAGE_SIZE),
             ),
         ]
@@ -85,7 +119,14 @@ class ReadHandlers:
             validate_source(source)
         limit = parse_integer(call.parameters, "limit", api.DEFAULT_PAGE_SIZE)
         listing = self._manifest.exchange_id, publisher, source
-        start = KEY_SPACE_START if cursor is None else decode_cursor(cursor, listing)
+        start, end = (
+            parse_id(call.parameters[name], name) if name in call.parameters else default
+            for name, default in (("start", KEY_SPACE_START), ("end", KEY_SPACE_END))
+        )
+        if cursor is not None:
+            start = max(start, decode_cursor(cursor, listing))
+        if start >= end:
+            raise InvalidRequestError(f"end must be above start and cursor, got {end.hex()}")
         rows, next_start = await self._coordinator.list_descriptors(
             start,
             limit,
@@ -93,6 +134,7 @@ class ReadHandlers:
             source,
             call.get_timeout(),
             parse_boolean(call.parameters, "durable"),
+            end,
         )
         chunks: list[bytes] = []
         for offset in range(0, len(rows), SLICE_ITEM_COUNT):
@@ -114,6 +156,21 @@ class ReadHandlers:
         counts = await self._coordinator.count_descriptors(publisher, call.get_timeout())
         ranking = sorted(counts.items(), key=lambda item: (-item[1], item[0]))
         return Response(encode_json(api.PublisherList([api.Publisher(*item) for item in ranking])))
+
+    async def _check_deletions(self, call: Call) -> Response:
+        """Name the publishers that had a descriptor deleted since an earlier check."""
+        request, since = decode_body(_DELETION_CHECK_DECODER, call.body), None
+        if request.since is not None:
+            since = {_parse_group_id(text): index for text, index in request.since.items()}
+        skipped = list(map(api.parse_key_range, request.skipped_ranges))
+        check = await self._coordinator.check_deletions(
+            since, skipped, request.allow_partial, call.get_timeout()
+        )
+        positions = None
+        if check.positions is not None:
+            positions = {f"{key:016x}": index for key, index in check.positions.items()}
+        missing_ranges = list(map(api.describe_interval, check.missing))
+        return Response(encode_json(api.DeletionCheck(positions, check.publishers, missing_ranges)))
 
     async def _fetch_row(self, key: bytes, timeout: float) -> DescriptorBatch:
         row = await self._coordinator.get_descriptor(key, timeout)

@@ -1,0 +1,44 @@
+"""`topicring restore`."""
+
+import functools
+
+import click
+
+from topicring.cli.files import add_input_options, add_plan_options, execute_plan
+from topicring.cli.options import add_client_options
+from topicring.client.files.limits import WriteLimits
+from topicring.client.files.reader import DescriptorReader
+from topicring.client.files.restoring import plan_restore
+from topicring.client.files.syncing import SyncOptions
+from topicring.client.sync_client import Client
+
+
+@click.command("restore")
+@click.option("--publisher", metavar="NAME", help="Restore only this publisher's descriptors.")
+@add_client_options
+@add_input_options
+@add_plan_options
+def run_restore(
+    client: Client,
+    as_json: bool,
+    reader: DescriptorReader,
+    limits: WriteLimits,
+    removable_fields: tuple[str, ...],
+    dry_run: bool,
+    max_delete: int | None,
+    publisher: str | None,
+) -> None:
+    """Make the index, or one publisher, equal to an export.
+
+    It registers the export's rows under their own publishers, and then deletes the descriptors
+    that the export proves absent. Only an administrator can restore other publishers. The limits
+    on deletions are those of `sync`.
+
+    \b
+    Examples:
+      topicring restore backup.parquet --dry-run
+      topicring restore backup.parquet --publisher polar-institute --max-delete 500
+    """
+    options = SyncOptions(max_delete, removable_fields, limits=limits)
+    create_plan = functools.partial(plan_restore, client, reader, publisher, options)
+    execute_plan(client, reader, create_plan, dry_run, as_json)

@@ -1,0 +1,252 @@
+"""`restore` and `sync` delete only the descriptors that an export proves absent."""
+
+import json
+
+import msgspec
+import pyarrow.parquet as pq
+import pytest
+
+from tests.unit.files.support import HEADER, create_catalog, decode_record, export_rows
+from tests.unit.http.fake_peer import create_intervals, create_record
+from topicring.client.files.export_record import RECORD_NAME
+
+NAMES = ["a.csv", "a.tsv", "a.jsonl", "a.parquet"]
+ANY_DELETION = "--max-delete", 1000
+LOW_VECTOR, HIGH_VECTOR = [-0.9, -0.9, -0.9], [0.9, -0.9, -0.9]  # In the two halves of the ids.
+
+
+@pytest.fixture
+def register(server, authority):
+    def register(publisher, source, vector=(1, 2, 3), **metadata):
+        token = authority.issue_token(publisher)
+        return server.register_descriptor(list(vector), source, token, **metadata)
+
+    return register
+
+
+@pytest.fixture
+def export_file(run_command, tmp_path):
+    def export_file(*options, name="a.jsonl", **record_changes):
+        path = tmp_path / name
+        assert run_command("export", "--output", path, *options).exit_code in (0, 3)
+        if record_changes:
+            record = decode_record(path.read_text())
+            old, new = map(msgspec.json.encode, (record, record | record_changes))
+            path.write_bytes(path.read_bytes().replace(old, new))
+        return path
+
+    return export_file
+
+
+def list_sources(run_command):
+    return sorted(f"{row['publisher']}/{row['source']}" for row in export_rows(run_command))
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_restore_undoes_a_bad_sync(run_command, register, export_file, administrator, name):
+    run_command("import", content=create_catalog(20))
+    register("bob", "b")
+    expected, path = export_rows(run_command), export_file(name=name)
+    content = create_catalog(10).replace("0.125", "0.12500001").replace("s3,3,0,", "s3,3,5,")
+    run_command("sync", "--exact-vectors", *ANY_DELETION, content=content + "junk,1,1,1,\n")
+    register("bob", "b", note="junk")
+    register("carol", "c")
+    damaged = export_rows(run_command)
+
+    arguments = "restore", path, *administrator
+    assert "withdraws 2 of 13 sources, more than 10%" in run_command(*arguments).stderr
+    assert "--remove-field 'note'" in run_command(*arguments, *ANY_DELETION).stderr
+    arguments += *ANY_DELETION, "--remove-field", "note"
+    summary = json.loads(run_command(*arguments, "--dry-run", "--json").stdout)
+    assert summary["sources"]["withdrawn"] == ["c", "junk"]
+    assert export_rows(run_command) == damaged
+    assert run_command(*arguments).exit_code == 0
+    assert export_rows(run_command) == expected
+    assert "0 registered, 0 deleted" in run_command(*arguments).stdout
+
+
+def test_restore_of_one_publisher_changes_no_other(
+    run_command, register, export_file, administrator
+):
+    register("alice", "a")
+    register("bob", "b")
+    path = export_file()
+    for name in ("alice", "bob", "carol"):
+        register(name, "later")
+    run_command("restore", path, "--publisher", "carol", *ANY_DELETION, *administrator)
+    assert list_sources(run_command) == ["alice/a", "alice/later", "bob/b", "bob/later"]
+    assert "--publisher alice" in run_command("restore", path, *ANY_DELETION).stderr
+    assert "administrator" in run_command("restore", path, "--publisher", "bob").stderr
+    assert "neither" in run_command("restore", path, "--publisher", "bbo", *administrator).stderr
+    run_command("restore", path, "--publisher", "alice", *ANY_DELETION)
+    assert list_sources(run_command) == ["alice/a", "bob/b", "bob/later"]
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_export_without_rows_empties_its_publisher(run_command, register, export_file, name):
+    path = export_file("--publisher", "alice", name=name)
+    register("alice", "a")
+    register("bob", "b")
+    assert "imported: 0" in run_command("import", path).stdout
+    assert "--max-delete 1" in run_command("restore", path).stderr
+    content = path.read_bytes()
+    for length in range(0, len(content) - 1, 7 if name == "a.parquet" else 1):
+        path.write_bytes(content[:length])
+        run_command("restore", path, *ANY_DELETION)
+    assert list_sources(run_command) == ["alice/a", "bob/b"]
+    path.write_bytes(content)
+    assert run_command("restore", path, *ANY_DELETION).exit_code == 0
+    assert list_sources(run_command) == ["bob/b"]
+
+
+def test_export_of_one_publisher_covers_no_other(run_command, register, export_file, administrator):
+    register("bob", "b")
+    path = export_file("--publisher", "bob")
+    for name in ("alice", "bob"):
+        register(name, "later")
+    result = run_command("restore", path, "--publisher", "alice", *administrator)
+    assert "an export of 'bob' only" in result.stderr
+    run_command("restore", path, *ANY_DELETION, *administrator)
+    assert list_sources(run_command) == ["alice/later", "bob/b"]
+
+
+@pytest.mark.parametrize("command", ["restore", "sync"])
+@pytest.mark.parametrize("name", NAMES)
+def test_export_of_one_source_covers_no_other(run_command, register, export_file, command, name):
+    register("alice", "other")
+    register("alice", "a")
+    expected, path = export_rows(run_command), export_file("--source", "a", name=name)
+    register("alice", "a", [3, 2, 1])
+    summary = json.loads(run_command(command, path, "--json").stdout)
+    assert (summary["deleted"], summary["uncovered"]) == (1, 1)
+    assert export_rows(run_command) == expected
+
+
+@pytest.mark.parametrize("command", ["restore", "sync"])
+@pytest.mark.parametrize(("names", "deleted_count"), [(["alice"], 0), (["*"], 0), (["bob"], 1)])
+def test_unproven_publisher_loses_nothing(
+    run_command, register, export_file, command, names, deleted_count
+):
+    register("alice", "a")
+    path = export_file(unproven_publishers=names)
+    register("alice", "later")
+    summary = json.loads(run_command(command, path, *ANY_DELETION, "--json").stdout)
+    assert (summary["deleted"], summary["unproven_publishers"]) == (deleted_count, names)
+    assert len(export_rows(run_command)) == 2 - deleted_count
+
+
+@pytest.mark.parametrize("command", ["restore", "sync"])
+def test_partial_export_covers_no_source_of_a_missing_range(
+    run_command, server, register, export_file, command
+):
+    intervals = create_intervals(2)
+    server.peer.set_records([create_record(*item) for item in enumerate(intervals)])
+    for source in ("missing", "split"):
+        assert bytes.fromhex(register("alice", source, HIGH_VECTOR)) in intervals[1]
+    assert bytes.fromhex(register("alice", "saved", LOW_VECTOR)) in intervals[0]
+    server.coordinator.unreachable = intervals[1:]
+    path = export_file("--allow-partial")
+    server.coordinator.unreachable = []
+    register("alice", "split", LOW_VECTOR)
+    for index in range(20):  # So that one withdrawal is below the usual limit.
+        register("alice", f"missing{index}", HIGH_VECTOR)
+    expected = export_rows(run_command)
+    register("alice", "moved", LOW_VECTOR)  # It may have been in the missing range.
+    assert "lacks a range" in run_command(command, path).stderr
+    assert len(export_rows(run_command)) == len(expected) + 1
+    assert "1 deleted" in run_command(command, path, "--max-delete", 1).stdout
+    assert export_rows(run_command) == expected
+
+
+def test_missing_ranges_of_another_exchange_cover_nothing(run_command, register, export_file):
+    register("alice", "a", LOW_VECTOR)
+    path = export_file(exchange_id="other", missing_ranges=[{"start": "f" * 96, "end": None}])
+    register("alice", "later", LOW_VECTOR)
+    assert "0 deleted" in run_command("sync", path, *ANY_DELETION).stdout
+
+
+def test_export_of_another_exchange_is_a_catalog_only_for_sync(run_command, register, export_file):
+    register("alice", "a")
+    path = export_file(exchange_id="other")
+    register("alice", "later")
+    assert "another exchange: 1" in run_command("restore", path, *ANY_DELETION).stdout
+    assert "1 deleted" in run_command("sync", path, *ANY_DELETION).stdout
+
+
+def test_edited_export_is_a_catalog_only_for_sync(run_command, export_file):
+    run_command("import", content=create_catalog(4))
+    path = export_file()
+    lines = path.read_text().splitlines(True)
+    path.write_text("".join(lines[:1] + lines[2:]))
+    assert "edited" in run_command("restore", path, *ANY_DELETION).stdout
+    assert len(export_rows(run_command)) == 4
+    assert "1 deleted" in run_command("sync", path, *ANY_DELETION).stdout
+
+
+def test_export_without_a_record_is_restored_without_deletions(run_command, server, export_file):
+    run_command("import", content=create_catalog(4))
+    path = export_file(name="a.parquet")
+    pq.write_table(pq.read_table(path).replace_schema_metadata(None), path)
+    server.coordinator.rows.popitem()
+    run_command("import", content=f"{HEADER}later,1,1,1,\n")
+    output = run_command("restore", path, *ANY_DELETION).stdout
+    assert "1 registered, 0 deleted" in output and "does not record what it covers" in output
+    assert len(export_rows(run_command)) == 5
+
+
+def test_catalog_is_not_restored(run_command):
+    assert "not an export" in run_command("restore", content=create_catalog(1)).stderr
+
+
+@pytest.mark.parametrize("command", ["import", "sync", "restore"])
+@pytest.mark.parametrize("name", NAMES)
+def test_export_of_another_topic_space_is_refused(
+    run_command, server, register, export_file, command, name
+):
+    register("alice", "a")
+    manifest = server.peer.manifest
+    server.peer.manifest = msgspec.structs.replace(manifest, topic_space="older-model")
+    path, server.peer.manifest = export_file(name=name), manifest
+    server.coordinator.rows.clear()
+    result = run_command(command, path, "--topic-space", manifest.topic_space)
+    assert (result.exit_code, "topic space 'older-model'" in result.stderr) == (1, True)
+    assert export_rows(run_command) == []
+    dialect = ("--dialect", "export") if name == "a.jsonl" else ()
+    assert run_command(command, path, "--ignore-export-record", *dialect).exit_code == 0
+    assert len(export_rows(run_command)) == 1
+
+
+@pytest.mark.parametrize("command", ["import", "sync", "restore"])
+def test_recorded_topic_space_is_a_declaration(
+    run_command, server, register, export_file, monkeypatch, command
+):
+    register("alice", "a")
+    path = export_file()
+    server.coordinator.rows.clear()
+    server.peer.manifest = msgspec.structs.replace(server.peer.manifest, requires_topic_space=True)
+    assert "declares none" in run_command(command, path, "--ignore-export-record").stderr
+    assert run_command(command, path).exit_code == 0
+    assert len(export_rows(run_command)) == 1
+
+
+@pytest.mark.parametrize(
+    "change",
+    [{"later_field": 1}, {"row_count": "1"}, {"missing_ranges": [{"start": "0", "end": None}]}],
+)
+def test_damaged_record_is_refused(run_command, export_file, change):
+    run_command("import", content=create_catalog(2))
+    assert f"{RECORD_NAME} is damaged" in run_command("restore", export_file(**change)).stderr
+
+
+def test_record_names_the_origin_and_the_selection(run_command, register, export_file):
+    register("alice", "a")
+    assert decode_record(export_file("--publisher", "alice", "--source", "a").read_text()) == {
+        "exchange_id": "test",
+        "topic_space": "default",
+        "time": "2030-01-01T00:00:00Z",
+        "publisher": "alice",
+        "source": "a",
+        "row_count": 1,
+        "missing_ranges": [],
+        "unproven_publishers": [],
+    }
