@@ -35,6 +35,10 @@ That also refuses fastparquet's `NaT` in a timestamp column written with `has_nu
   the rows, which replaced our own joining of cells and also reads MySQL's `\"`.
 - **That MySQL escapes line breaks.** The real server escapes only the line feed of CRLF, so 2 of its 27 files were refused. A bare
   carriage return is now text in the dialects with backslashes.
+- **That a space before a quotation mark can always be skipped** when locating the raw cells. `csv` skips it only after a spaced header, so
+  stray marks in two ignored columns hid a quoted source. A comparison of all decoders on 40,000 random files found it. Of the 9,942 that
+  are now accepted without an option, 2 still differ from another decoder: stray marks in an ignored column join two rows, and
+  a further quoted cell defeats the check for joined vectors. Both have a space after each tab, and axis columns on both sides of the text.
 
 ## Checks
 

@@ -239,6 +239,11 @@ def test_unpublished_cell_requires_no_dialect(cell):
     assert read_texts(content) == ("s", "Ice")
 
 
+def test_quotation_marks_in_unpublished_cells_do_not_hide_a_published_one():
+    content = 'a\tb\tsource\tvector\n "\t "\t"s"\t1 2\n'
+    assert "column 'source'" in describe_refusal(content)
+
+
 def escape_backslashes(text, escapes):
     return text.translate(
         {ord(key): f"\\{value}" for key, value in ({"\\": "\\"} | escapes).items()}

@@ -54,9 +54,9 @@ class TextCellDecoder:
         self._skips_initial_space = has_spaced_delimiter(layout.names)
         indices = {layout.source, layout.metadata, *layout.metadata_fields.values()}
         self._published_indices = sorted(index for index in indices if index is not None)
-        separator = re.escape(delimiter)
+        separator, padding = re.escape(delimiter), " *" if self._skips_initial_space else ""
         self._raw_cell_pattern = re.compile(
-            rf'{separator}( *"[^"]*(?:""[^"]*)*"(?![^{separator}\r\n])|[^{separator}\r\n]*)'
+            rf'{separator}({padding}"[^"]*(?:""[^"]*)*"(?![^{separator}\r\n])|[^{separator}\r\n]*)'
         )
         self._row_number = 0
         self._cells: Sequence[str] = ()
