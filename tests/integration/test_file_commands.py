@@ -1,4 +1,4 @@
-"""`import`, `export` and `sync` against real peers with the cosine metric."""
+"""`import`, `export`, `sync` and `restore` against real peers with the cosine metric."""
 
 import json
 
@@ -84,6 +84,19 @@ def test_export_then_import_keeps_ids_and_metadata(cluster, client, tmp_path, fi
     assert (report["registered"], report["deleted"]) == (0, 0)
     delete_all(client)
     assert run_command(cluster, "import", path)["imported"] == row_count
+    assert get_snapshot(client) == expected
+
+
+def test_restore_undoes_a_sync(cluster, client, tmp_path):
+    client.register_many(np.eye(4), list("abcd"))
+    expected, backup, catalog = get_snapshot(client), tmp_path / "a.parquet", tmp_path / "a.csv"
+    positions = client.check_deletions().positions
+    assert run_command(cluster, "export", "--output", backup)["unproven_publishers"] == []
+    assert client.check_deletions(positions).publishers == []
+    catalog.write_text("source,vector\na,1 1 0 0\nz,0 0 1 1\n")
+    run_command(cluster, "sync", catalog, "--max-delete", 3)
+    assert client.check_deletions(positions).publishers == ["local"]
+    assert run_command(cluster, "restore", backup, "--max-delete", 1)["deleted"] == 2
     assert get_snapshot(client) == expected
 
 

@@ -137,3 +137,25 @@ def test_only_rows_that_were_certainly_not_written_are_refunded(server, authorit
     token = authority.issue_token("bob", quota=10)
     assert server.send_request("POST", "/v1/descriptors/batch", body, token).status == 207
     assert refunded_counts == [1]
+
+
+def test_listing_of_a_key_range_has_only_its_ids(server):
+    ids = sorted(server.register_descriptor([1, 2, 3], f"s{index}") for index in range(4))
+    page = server.send_request("GET", f"/v1/descriptors?start={ids[1]}&end={ids[3]}").body
+    assert ([row["id"] for row in page["descriptors"]], page["next_cursor"]) == (ids[1:3], None)
+    for query in (f"start={ids[1]}&end={ids[1]}", "start=0", "end=x"):
+        assert server.send_request("GET", f"/v1/descriptors?{query}").status == 400
+
+
+def test_deletion_check_takes_its_own_positions_only(server):
+    descriptor_id = server.register_descriptor([1, 2, 3])
+    positions = server.send_request("POST", "/v1/deletion-check", {}).body["positions"]
+    server.send_request("DELETE", f"/v1/descriptors/{descriptor_id}")
+    check = server.send_request("POST", "/v1/deletion-check", {"since": positions}).body
+    assert check["publishers"] == ["alice"]
+    for body in (
+        {"since": {"group": 1}},
+        {"since": dict.fromkeys(positions, -1)},
+        {"skipped_ranges": [{"start": "f" * 96, "end": "0" * 96}]},
+    ):
+        assert server.send_request("POST", "/v1/deletion-check", body).status == 400
