@@ -6,6 +6,7 @@
  * Terms run one after another, so entries are numbered in the order of (term, index), and a log is
  * the number of its last entry. Peer p runs process p. Each of the first FAULTY peers also runs
  * process PEERS + p. A process stands for its current id: a new id clears it from every voter set.
+ * The other peers only reboot, so their operators may truthfully confirm their disks.
  */
 
 #define PROCESSES (PEERS + FAULTY)
@@ -36,6 +37,7 @@ mtype phase = NO_LEADER;
 byte electors;           /* Those with a copy, until their slots are filled. */
 byte tombstone[PROCESSES];  /* The oldest log that a process without a copy votes for. */
 byte fault_count;
+byte present;            /* The processes that a candidate reaches; 0 between elections. */
 hidden byte i, found;
 
 #define latest entries[last]
@@ -142,6 +144,39 @@ inline win_recovery_election(preferred) {
     fi
 }
 
+#ifdef WITHOUT_TRUE_CONFIRMATION
+#define CONFIRMED (BIT(PROCESSES) - 1)
+#else
+#define CONFIRMED (PROCESSES_OF(BIT(PEERS) - BIT(FAULTY)))
+#endif
+
+#define IS_TRUSTED_MAJORITY(voters, slots) \
+    IS_MAJORITY(electors, (voters) | (CONFIRMED & PROCESSES_OF(slots)), slots)
+
+#ifdef WITHOUT_TRUSTED_MAJORITY
+#define CAN_ELECT ((electors & CONFIRMED) != 0)
+#else
+#define CAN_ELECT (IS_TRUSTED_MAJORITY(own.voters, own.slots) \
+    && IS_TRUSTED_MAJORITY(own.old_voters, own.old_slots))
+#endif
+
+/* An absent peer keeps its id and its slot, and may return at any time. */
+inline win_confirmed_election() {
+    find_processes(1, NEWEST_GRANTING);
+    electors = found & present & PROCESSES_OF(own.slots | own.old_slots);
+    present = 0;
+    if
+    :: electors != 0 && (electors & (electors >> PEERS)) == 0 && CAN_ELECT ->
+        assert(log[me] >= committed);
+        append_entry(log[me]);
+        found = electors | ~PROCESSES_OF(PEERS_OF(electors));
+        latest.voters = latest.voters & found;
+        latest.old_voters = latest.old_voters & found;
+        phase = RECOVERING
+    :: else -> electors = 0
+    fi
+}
+
 #ifdef WITHOUT_UNANIMOUS_SYNC
 #define IS_RECOVERY_SYNCED (2 * COUNT(PEERS_OF(found & electors)) > COUNT(PEERS_OF(electors)))
 #else
@@ -158,6 +193,11 @@ end:
         :: IS_QUORUM(found, own) -> assert(log[me] >= committed); append_entry(log[me])
         :: else
         fi
+    }
+    :: atomic {
+        CAN_CAMPAIGN ->
+        select (present : 1 .. BIT(PROCESSES) - 1);
+        d_step { win_confirmed_election() }
     }
     :: d_step {  /* Sync the leader's log. */
         phase != NO_LEADER && log[me] != last ->

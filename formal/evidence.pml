@@ -1,7 +1,10 @@
-/* The evidence that a recovery election needs: rules.has_vouching_electors.
+/* The evidence that a recovery election needs: rules.can_win_recovery_election.
  *
- * Any number of disks may be lost, with or without a reboot. Any may be replaced by an old copy,
- * as long as its watermark survives. An old disk after a reboot is the limit that disks.pml checks.
+ * Three cases are checked for every outdated log:
+ * - Any number of disks are lost, with or without a reboot, or old beside their watermarks.
+ * - Any 2 disks are old after a reboot, and the election is automatic.
+ * - Any number of disks are lost and copied again, and a majority is truthfully confirmed.
+ *
  * Property: a recovery election is won only by a log with every committed entry.
  *
  * The log is linear, so a log is the number of its last entry. The voters start as any prefix of the
@@ -32,6 +35,33 @@ hidden byte i, found;
 #define CAN_VOUCH(peer, index) true
 #else
 #define CAN_VOUCH(peer, index) (synced[peer] <= index)
+#endif
+
+/* Two peers can hide that they have synced beyond `index`. Any third one refuses its vote, and
+ * so does one whose disk is trusted. */
+#ifdef WITHOUT_FOUR_SLOTS  /* Release 0.5.0. */
+#define IS_AUTOMATIC(index) true
+#elif defined(WITHOUT_FOUR_SLOTS_IN_EACH_SET)
+#define IS_AUTOMATIC(index) (COUNT(slots[index] | old_slots[index]) > 3)
+#else
+#define IS_SAFE_SET(set) (COUNT(set) > 3 || IS_MAJORITY(~found, set))
+#define IS_AUTOMATIC(index) (IS_SAFE_SET(slots[index]) && IS_SAFE_SET(old_slots[index]))
+#endif
+
+/* A new copy starts after its admission, and so after all that its peer had synced before. Without
+ * that rule, 2 new copies could hold any prefix of the log. */
+#ifdef WITHOUT_ADMISSION_IN_SNAPSHOT
+#define IS_CONFIRMED_MAJORITY(set) (2 * (COUNT(~found & (set)) + 2) > COUNT(set))
+#else
+#define IS_CONFIRMED_MAJORITY(set) IS_MAJORITY(~found, set)
+#endif
+
+#ifdef WITHOUT_EACH_CONFIRMED_SET
+#define IS_CONFIRMED(index) \
+    (IS_CONFIRMED_MAJORITY(slots[index]) || IS_CONFIRMED_MAJORITY(old_slots[index]))
+#else
+#define IS_CONFIRMED(index) \
+    (IS_CONFIRMED_MAJORITY(slots[index]) && IS_CONFIRMED_MAJORITY(old_slots[index]))
 #endif
 
 inline append_entry(new_slots, new_old_slots) {
@@ -76,7 +106,9 @@ end:
         index < committed ->
         found = 0;
         for (i : 0 .. PEERS - 1) { found = found | (CAN_VOUCH(i, index) -> 0 : BIT(i)) }
-        assert(!(CAN_ELECT(index)))
+        assert(!(CAN_ELECT(index)));
+        assert(!(IS_AUTOMATIC(index) && COUNT(found & (slots[index] | old_slots[index])) <= 2));
+        assert(!(IS_CONFIRMED(index)))
     }
     od
 }

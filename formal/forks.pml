@@ -7,7 +7,8 @@
  * Properties: a member never appends to, or deletes, applied entries that its new leader lacks.
  * Side 0 never gives up an entry that it knows as acknowledged. If both leaders have acknowledged
  * their first different entry, side 1 stops. That assumes that the order of the two recoveries is
- * known; rivals.pml checks when it is.
+ * known; rivals.pml checks when it is. If only one has, as when a majority has elected side 1 and the
+ * absent voters return with unacknowledged entries, that side continues.
  */
 
 typedef Log {
@@ -80,6 +81,11 @@ end:
         shared > 0 && own.acknowledged > shared && other.acknowledged > shared ->
         find_fork_index(own.last);
         assert(branch > 0 && IS_NEWER(own.acknowledged) == (side == 0))
+    }
+    :: d_step {
+        shared > 0 && own.acknowledged > shared && other.acknowledged <= shared ->
+        find_fork_index(own.last);
+        assert(branch == 0 || IS_NEWER(own.acknowledged))
     }
     :: atomic {
         side == 1 && shared == 0 && other.last > 1 ->

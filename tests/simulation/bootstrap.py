@@ -1,10 +1,11 @@
-"""Kills founders while `bootstrap` runs. The ring must still form."""
+"""Kills founders while `bootstrap` runs. The ring must form by itself if a majority stored it."""
 
 import asyncio
 import contextlib
 import logging
 from unittest import mock
 
+from tests.simulation.recovery_operator import recover_ranges
 from topicring.model.errors import TopicringError
 from topicring.model.ring import COPY_COUNT
 
@@ -22,6 +23,9 @@ async def found_ring_with_crashes(exchange, founder_count):
     seeds = [node.address for node in founders] if has_seeds else []
     with mock.patch.object(exchange, "choose_seeds", return_value=seeds):
         is_successful = await _bootstrap_with_crashes(exchange, founders, rng)
+        if _has_stored_minority(founders):
+            exchange.counters["foundings_with_grant"] += 1
+            await recover_ranges(exchange, next(node for node in founders if node.stored_identity))
         if has_seeds or is_successful:
             await exchange.wait_until_converged()
             return
@@ -57,6 +61,15 @@ async def _bootstrap_with_crashes(exchange, founders, rng):
 
 def _has_stored_founder(founders):
     return any(node.stored_identity for node in founders)
+
+
+def _has_stored_minority(founders):
+    """Return whether most voters of the first state lack it, as they would after losing disks."""
+    stored = [node for node in founders if node.stored_identity]
+    configuration = stored[0].drive.image.replica.snapshot.point.configuration
+    names = {node.name for node in stored}
+    slots = configuration.get_slots()
+    return 2 * sum(slot.peer.name in names for slot in slots) < len(slots)
 
 
 async def _attempt_bootstrap(exchange, founders):

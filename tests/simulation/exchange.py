@@ -212,6 +212,8 @@ class Exchange:
         if scenario.no_vote_fraction:
             node.avoids_voting = self._rng.random() < scenario.no_vote_fraction
         node.version -= node.name in self.older_names
+        if scenario.trusted_fraction:
+            node.trusts_disk = self._rng.random() < scenario.trusted_fraction
         if index % 2:
             node.read_policy = ReadPolicy(radius_prediction="always")
         self.drives.append(node.drive)

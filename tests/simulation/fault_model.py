@@ -5,6 +5,7 @@
 | Lost, corrupt, old, moved or cloned directory | In each configuration since the oldest restored
     copy: 2 of 4 or more voters, 1 of 3, none of fewer. 3 voters also survive 2 lost disks, unless
     the voters changed without the third. A lost directory counts until its range is copied. |
+| Old or cloned directory | Never of a peer whose operator vouches for its disk. |
 | Clock stopped, drifting or wrong | 2 institutions, or any wall clocks alone. |
 
 Service needs a majority of voters unaffected, or all running. Every run must end in service, so a
@@ -60,6 +61,8 @@ class FaultModel:
         self._reboot_times = {}  # By peer name: the last one.
         self._destroyed_names = set()
         self._clock_faults = []
+        self._copied_names = set()  # Of the peers whose directories were ever restored or cloned.
+        self._confirmed_names = set()
 
     def record_configuration(self, group_id, configuration):
         now, periods = self._scheduler.now, self._periods[group_id]
@@ -74,14 +77,25 @@ class FaultModel:
 
     def admit_damage(self, nodes, *, copy_time=math.inf, is_loss=False, is_lasting=False):
         """Return a `Damage` for each of `nodes`, or none. End a lasting one with `end_damage`."""
+        is_copy = copy_time < math.inf
+        if is_copy and any(n.trusts_disk or n.name in self._confirmed_names for n in nodes):
+            return []
         end_time = math.inf if is_lasting else self._scheduler.now
         self._forget_repaired_copies()
         damages = [Damage(node.name, end_time, copy_time, is_loss) for node in nodes]
         self._damages += damages
         if self.is_within_limits(nodes):
+            self._copied_names.update(node.name for node in nodes if is_copy)
             return damages
         del self._damages[-len(damages) :]
         return []
+
+    def admit_confirmation(self, names):
+        """Return whether an operator can truthfully confirm these disks. It then stays true."""
+        if self._copied_names.intersection(names):
+            return False
+        self._confirmed_names.update(names)
+        return True
 
     def end_damage(self, damage):
         damage.end_time = self._scheduler.now

@@ -5,6 +5,7 @@ import contextlib
 import logging
 from dataclasses import dataclass
 
+from tests.simulation.election_operator import run_cut_off_operator
 from tests.simulation.fault_model import FaultModel
 from tests.simulation.faults import FAULTS, HANDOFF_FAULTS, STEP_DISK_FAULTS
 from tests.simulation.resources import ResourceLimits, wait_for_free_reserves
@@ -42,6 +43,8 @@ class FaultInjector:
             self._tasks.spawn(self._draw_faults(names, 1 / scenario.mean_fault_gap))
         if scenario.has_resource_limits:
             self._tasks.spawn(ResourceLimits(self).run())
+        if scenario.has_cut_off_operator:
+            self._tasks.spawn(run_cut_off_operator(self))
         if "old_backup" in scenario.faults:
             self._tasks.spawn(self._take_backups())
         if scenario.hourly_churn:

@@ -26,6 +26,7 @@ class Node:
         self.institution = host.institution
         self.version = PROTOCOL_VERSION
         self.avoids_voting = False
+        self.trusts_disk = False  # Applies from the next start on.
         self.port = 7000  # Change it while the node is down to restart at a new address.
         self.drive = Drive(host)  # The data directory. Replace it while the node is down.
         self.process = self.network = None
@@ -162,6 +163,7 @@ class Node:
             self.info,
             self.seeds,
             read_policy=self.read_policy,
+            trusts_disk=self.trusts_disk,
         )
         self.process.after_callback = _create_observer(peer, self._exchange.monitor)
         try:

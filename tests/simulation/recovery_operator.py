@@ -3,10 +3,12 @@
 import asyncio
 import logging
 
+from tests.simulation.election_operator import attempt_election
 from tests.simulation.history import ViolationError
 from tests.simulation.host import WALL_TIME_ORIGIN
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.recovery import RecoveryGrant
+from topicring.raft.core import rules
 
 logger = logging.getLogger(__name__)
 
@@ -18,11 +20,13 @@ _MIN_BLOCKED_DURATION = 30.0
 
 
 async def recover_blocked_groups(exchange):
-    """Run `recover` in the two cases that docs/promises.md allows. No fault may be in progress."""
+    """Run `recover` in the cases that docs/promises.md allows. No fault may be in progress."""
     blocked_since = {}
     while True:
         await asyncio.sleep(_POLL_INTERVAL)
         now, nodes = exchange.scheduler.now, exchange.nodes.values()
+        members = [node for node in nodes if node.replica]
+        await _confirm_waiting_groups(exchange, members)
         members = [node for node in nodes if node.replica]
         damaged = [node for node in members if node.replica.log.lacks_election_evidence]
         # `recover` replaces every leaderless group, and would hide another one that is stuck.
@@ -37,6 +41,19 @@ async def recover_blocked_groups(exchange):
                 exchange.monitor.retire_group(node.replica.identity.group_id)
             await recover_ranges(exchange, blocked[0])
             exchange.counters["operator_recoveries"] += 1
+
+
+async def _confirm_waiting_groups(exchange, members):
+    """Only a group of 3, or a ring that was down as a whole, may need a confirmation."""
+    is_ring_waiting = _is_ring_waiting(exchange)
+    for node in members:
+        log = node.replica and node.replica.log
+        if (
+            log
+            and log.get_leader_silence() > _MIN_BLOCKED_DURATION
+            and (is_ring_waiting or rules.list_small_sets(log.latest_configuration))
+        ):
+            exchange.counters["operator_elections"] += await attempt_election(node)
 
 
 def _is_ring_waiting(exchange):

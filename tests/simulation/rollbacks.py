@@ -7,6 +7,8 @@ import asyncio
 import contextlib
 from unittest import mock
 
+from tests.simulation.election_operator import attempt_election
+from tests.simulation.history import ViolationError
 from tests.simulation.recoveries import SYNC_DELAY
 from tests.simulation.recovery_operator import recover_ranges
 from topicring.model.errors import TopicringError
@@ -89,7 +91,10 @@ async def _restore_majority(exchange, rng, workload):
 
 
 async def _form_second_group(exchange, rng, workload):
-    """The 3 founders reboot on their first disks while all others are paused, and fork the log."""
+    """The 3 founders reboot on their first disks while all others are paused.
+
+    Their operator falsely confirms those disks, which forks the log.
+    """
     images = exchange.founder_images
     others = [node for node in exchange.nodes.values() if node not in images]
     group_ids = {node.stored_identity.group_id for node in others}
@@ -112,7 +117,10 @@ async def _form_second_group(exchange, rng, workload):
             node.process.pause()
         _restore_disks(images, keeps_watermarks=False)
         await asyncio.sleep(rng.uniform(5, 40))
-        if (founder := rng.choice(list(images))).is_ready:
+        if any(node.is_ready for node in images):
+            raise ViolationError("the restored founders serve without a confirmation")
+        await attempt_election(founder := rng.choice(list(images)))
+        if founder.is_ready:
             exchange.counters["fault.second_group"] += 1
             if rng.random() < 0.7:  # The history lacks this deletion, which must not survive.
                 key = rng.choice(workload.client.history.keys)
@@ -123,6 +131,7 @@ async def _form_second_group(exchange, rng, workload):
             if rng.random() < 0.3:  # Under new ids, the founders cannot tell which side is stale.
                 _restore_disks({node: node.drive.image for node in images}, keeps_watermarks=False)
                 await asyncio.sleep(rng.uniform(0, 20))
+                await attempt_election(founder)
         for node in others:
             node.process.resume()
         await _recover_if_blocked(exchange, others)

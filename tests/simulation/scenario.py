@@ -33,6 +33,8 @@ class Scenario:
     uniform_fraction: float = 0.0  # Of the vectors. The others are skewed.
     metadata_bytes: int = 0  # Added to each row.
     no_vote_fraction: float = 0.0  # Of the peers.
+    trusted_fraction: float = 0.0  # Of the peers, which run with `--trust-disk`.
+    has_cut_off_operator: bool = False  # Runs each `recover` that needs no grant.
     has_resource_limits: bool = False  # See resources.py.
     link_bytes_per_second: float | None = None  # Of each host, each way.
     convergence_timeout: float = 600.0
@@ -75,9 +77,20 @@ def generate_scenario(seed, extra_faults=(), **overrides):
     if "faults" in overrides:
         scenario = replace(scenario, isolated_faults=(), recovery_fault=None)
     else:
-        scenario = _draw_constraints(scenario, rng)
+        scenario = _draw_operators(_draw_constraints(scenario, rng))
     scenario = replace(scenario, **overrides)
+    if scenario.recovery_fault:  # It restores any disk, or lets peers return that were given up.
+        scenario = replace(scenario, trusted_fraction=0.0)
     return replace(scenario, faults=(*scenario.faults, *extra_faults))
+
+
+def _draw_operators(scenario):
+    rng = random.Random(f"{scenario.seed}/operators")
+    return replace(
+        scenario,
+        trusted_fraction=rng.choice((0.0, 0.7, 1.0)),
+        has_cut_off_operator=rng.random() < 0.4,
+    )
 
 
 def _draw_constraints(scenario, rng):

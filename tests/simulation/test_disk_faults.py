@@ -7,8 +7,9 @@ from unittest import mock
 
 import pytest
 
+from tests.simulation.election_operator import confirm_election
 from tests.simulation.invariants import check_stored_rows
-from tests.simulation.recovery_operator import recover_blocked_groups
+from tests.simulation.recovery_operator import recover_blocked_groups, recover_ranges
 from tests.simulation.run import apply_load, run_scenario
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script, skip_fence_check
@@ -172,6 +173,9 @@ def test_power_cut_after_which_some_voters_return_empty(group_sizes, lost_count)
         await asyncio.sleep(10)  # Where there is another group, they join it.
         start_nodes(voters)
         await asyncio.sleep(40)
+        assert bool(await confirm_election(voters[-1])) == (len(voters) == 3)
+        if len(voters) == 3:
+            await controller.exchange.wait_until_converged()
         await update_first_key(controller, voters[-1])
 
     run_script(lose_disks, group_sizes)
@@ -254,6 +258,10 @@ def test_empty_voters_elect_no_replaced_voter_while_a_newer_log_campaigns(peer_c
         for _ in range(60):
             await asyncio.sleep(0.5)
             await controller.read_replica(key, replaced, replaced)
+        if peer_count == 4:  # Only 1 of its 3 voters has a copy.
+            exchange.monitor.retire_group(replaced.stored_identity.group_id)
+            await recover_ranges(exchange, replaced)
+            await exchange.wait_until_converged()
         await update_first_key(controller, replaced)
 
     run_script(lose_disks, [3])
@@ -377,7 +385,7 @@ def test_candidate_locates_an_empty_voter_that_only_its_unapplied_log_lists():
 
 
 @pytest.mark.parametrize("founder_count", [3, 5])
-def test_ring_forms_although_only_one_founder_stored_it(founder_count):
+def test_ring_that_only_one_founder_stored_forms_after_a_granted_recovery(founder_count):
     async def kill_founders(exchange):
         first, *others = founders = await exchange.start_founders(founder_count)
         for node in others:
@@ -393,6 +401,10 @@ def test_ring_forms_although_only_one_founder_stored_it(founder_count):
             await bootstrap
         with mock.patch.object(exchange, "choose_seeds", return_value=()):
             start_nodes(others)
+        await asyncio.sleep(30)
+        assert not first.is_leader
+        assert "topicring recover" in first.peer.get_status().unready_reason
+        await recover_ranges(exchange, first)
         await exchange.wait_until_converged()
         async with apply_load(exchange) as workload:
             await workload.wait_for_initial_rows()
@@ -424,7 +436,9 @@ def test_old_disks_of_the_founders_leave_the_newest_copy_intact(restored_count, 
             node.drive.restore(image)
         start_nodes(founders)
         await asyncio.sleep(pause)
-        assert any(node.is_leader for node in founders) == (pause > 10)
+        assert not any(node.is_leader for node in founders)
+        if pause > 10:  # Their operator falsely confirms the disks.
+            assert await confirm_election(founders[0])
         for node in others:
             node.host.resume()
 

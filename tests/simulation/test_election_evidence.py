@@ -58,10 +58,9 @@ def test_replaced_voter_of_three_is_not_elected(harness, is_restored, keeps_wate
         assert "later member" in reason
 
         resume_nodes([successor])
-        if not keeps_watermarks:
-            harness.exchange.monitor.retire_group(successor.stored_identity.group_id)
-            [takeover] = await harness.recover_ranges(replaced)
-            assert takeover.peer == successor.name
+        harness.exchange.monitor.retire_group(successor.stored_identity.group_id)
+        [takeover] = await harness.recover_ranges(replaced)
+        assert takeover.peer == successor.name
         await harness.check_nothing_is_lost()
         assert set(expected_keys) <= set(harness.list_stored_keys())
 

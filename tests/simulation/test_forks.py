@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+from tests.simulation.election_operator import wait_for_election
 from tests.simulation.run import apply_load, run_scenario
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import Controller
@@ -45,14 +46,14 @@ async def demote_nodes(controller, nodes):
 
 @contextlib.asynccontextmanager
 async def form_fork(controller, founders, images):
-    """Yield the fork's leader, and then end the partition."""
+    """Yield the fork's leader, and then end the partition. The operator vouches falsely."""
     exchange = controller.exchange
     with controller.partition_nodes(founders, exchange.nodes.values()):
         cut_power(founders)
         for node, image in zip(founders, images, strict=True):
             node.drive.restore(image)
         start_nodes(founders)
-        await exchange.wait_until(lambda: any(node.is_leader for node in founders))
+        await wait_for_election(exchange, founders[0])
         yield next(node for node in founders if node.is_leader)
 
 

@@ -45,18 +45,6 @@ async def test_target_writes_adopted_keys_while_the_source_has_no_majority(contr
         node.start()
 
 
-@mark_open_bug("the dead voter may hold the only intact copy of a write")
-@define_script_test(5)
-async def test_four_of_five_voters_serve_after_a_power_cut(controller):
-    dead, *others = controller.get_voters(controller.get_group_ids()[0])
-    dead.kill()
-    for node in others:
-        node.reboot()
-    await asyncio.sleep(60.0)
-    assert all(node.is_ready for node in others), "open bug"
-    dead.start()
-
-
 async def check_diskless_voter_stays(controller):
     exchange, (group_id, other_id) = controller.exchange, controller.get_group_ids()
     voters, others = controller.get_voters(group_id), controller.get_voters(other_id)

@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from tests.open_bugs import mark_open_bug
+from tests.simulation.election_operator import confirm_election
 from tests.simulation.network import Partition
 from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
@@ -58,7 +59,7 @@ def test_a_majority_that_missed_a_recovery_neither_answers_nor_acknowledges(harn
         await harness.check_nothing_is_lost()
 
 
-@pytest.mark.parametrize("remedy", ["last voter", "recovery"])
+@pytest.mark.parametrize("remedy", ["last voter", "recovery", "election"])
 def test_a_restarted_majority_waits_for_its_last_voter_or_for_a_recovery(harness, remedy):
     @harness.run_test
     async def run_steps():
@@ -67,9 +68,12 @@ def test_a_restarted_majority_waits_for_its_last_voter_or_for_a_recovery(harness
         harness.destroy_nodes([absent, *others])
         harness.restore_nodes(others)
         await asyncio.sleep(LEADER_LOSS_DELAY)
-        assert f"waiting for {absent.name};" in others[0].peer.get_status().unready_reason
+        assert f"waiting for {absent.name}:" in others[0].peer.get_status().unready_reason
         if remedy == "recovery":
             await harness.recover_ranges(others[0])
+        elif remedy == "election":
+            assert (await confirm_election(others[0])).may_have_missed_recovery
+            assert not others[0].peer.membership.fences.fences
         else:
             harness.restore_nodes([absent])
         await harness.check_nothing_is_lost()

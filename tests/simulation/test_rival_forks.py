@@ -18,8 +18,13 @@ def harness(monkeypatch):
 
 
 async def grow_from_cold_backup(harness):
-    """Return the founders, their backup and the later voters, which have further rows."""
+    """Return the founders, their backup and the later voters, which have further rows.
+
+    The founders run with `--trust-disk`, so a restore of that backup makes their statement false.
+    """
     [founders] = await harness.start_groups(1, founder_count=3)
+    for node in founders:
+        node.trusts_disk = True
     cut_power(founders)
     images = {node: node.drive.image for node in founders}
     start_nodes(founders)

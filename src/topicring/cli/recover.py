@@ -15,6 +15,7 @@ from topicring.cli.grant_recovery import (
 )
 from topicring.cli.interruption import report_interruption
 from topicring.cli.operator_options import DIRECTORY, EXISTING_FILE, OUTPUT_FILE, SECONDS
+from topicring.cli.recover_election import run_recovery_election
 from topicring.cli.terminal import print_json, print_line
 from topicring.cluster.state import ClusterDirectory, ClusterState
 from topicring.model.errors import ForbiddenError, InvalidRequestError
@@ -122,6 +123,16 @@ def recover_ranges(
     if as_json and not (is_confirmed or mode_count):
         raise click.UsageError("--json needs --yes, --dry-run, --request or --grant")
     choices = {"keep": " ".join(kept_names), "give_up": " ".join(given_up_names)}
+
+    needs_fence = request_path or grant_path or kept_names or given_up_names
+    if not needs_fence and run_recovery_election(
+        data_directory,
+        is_dry_run=is_dry_run,
+        is_confirmed=is_confirmed,
+        as_json=as_json,
+        timeout=timeout,
+    ):
+        return
 
     def execute_grant(signed_grant: str) -> RecoveryReport:
         with report_interruption(

@@ -112,6 +112,13 @@ def _parse_size(text: str) -> int:
     help="Holds the watermark. Must be on tmpfs, and survive a restart of the peer.",
 )
 @click.option(
+    "--trust-disk",
+    "trusts_disk",
+    is_flag=True,
+    help="State that --data-dir is never restored or cloned. A rebooted majority then resumes "
+    "without `topicring recover`.",
+)
+@click.option(
     "--no-vote",
     "avoids_voting",
     is_flag=True,

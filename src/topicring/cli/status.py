@@ -141,7 +141,7 @@ def _print_summary(peer: Status, ring: Ring, summary: RingSummary) -> None:
         "Ranges": f"{summary.range_count:,}{'' if ring.complete else ' (the map has gaps)'}",
         "Peers": f"{summary.peer_count:,}",
         **_describe_versions(peer, ring),
-        "Descriptors": f"{summary.descriptor_count:,} ({peer.descriptor_count:,} on this peer)",
+        "Descriptors": _describe_counts(peer, ring, summary),
         "Balance": f"the largest range holds {summary.largest_to_mean:.2f} times the mean",
         "Load": f"{summary.query_rate:,.1f} range searches/s, {summary.write_rate:,.1f} writes/s",
         **_describe_fanout(peer),
@@ -156,6 +156,23 @@ def _print_summary(peer: Status, ring: Ring, summary: RingSummary) -> None:
         print_line(f"{'Warning':<18}{warning}")
 
 
+def _describe_counts(peer: Status, ring: Ring, summary: RingSummary) -> str:
+    """Never print 0 for a copy that is not counted, which would invite an operator to delete it."""
+    has_copy = peer.group_id is not None or peer.role == "failed"
+    is_ring_counted = all(map(_is_counted, ring.ranges)) and (ring.complete or not has_copy)
+    total = f"{summary.descriptor_count:,}"
+    if not is_ring_counted:
+        total = f"{total} in the counted ranges" if summary.descriptor_count else "not counted"
+    if has_copy and not (peer.ready or peer.descriptor_count):
+        return f"{total} (this peer keeps its copy, and counts it once it is ready)"
+    return f"{total} ({peer.descriptor_count:,} on this peer)"
+
+
+def _is_counted(entry: RingRange) -> bool:
+    """Until its group has a leader, a restarted member knows only its last checkpoint."""
+    return entry.leader is not None or entry.descriptor_count > 0
+
+
 def _print_ranges(ranges: list[RingRange]) -> None:
     if not ranges:
         return
@@ -163,7 +180,7 @@ def _print_ranges(ranges: list[RingRange]) -> None:
     rows = [
         (
             format_range(entry.start, entry.end),
-            f"{entry.descriptor_count:,}",
+            f"{entry.descriptor_count:,}" if _is_counted(entry) else "-",
             f"{entry.query_rate:,.1f}",
             f"{len(entry.healthy_voters)}/{len(entry.voters)}",
             str(len(entry.learners)),
@@ -272,7 +289,8 @@ def _print_recovery_hint() -> None:
 
 def _list_conditions(entry: RingRange) -> list[str]:
     if entry.leaderless:
-        return [f"no live leader among its last known voters {', '.join(entry.voters)}"]
+        missing = [f"unreachable: {', '.join(entry.unreachable)}"] if entry.unreachable else []
+        return [f"no live leader among its last known voters {', '.join(entry.voters)}", *missing]
     lagging = [f"{name} ({cause.replace('_', ' ')})" for name, cause in entry.impairments.items()]
     conditions = {
         "no leader": entry.leader is None,

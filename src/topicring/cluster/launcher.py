@@ -175,7 +175,9 @@ class Launcher:
             raise TopicringError(f"founding the ring failed; {describe_log(log_path)}")
 
     def _wait_until_ready(self, peers: Sequence[ClusterPeer], timeout: float) -> None:
-        wait_until_ready(peers, Authority.load(Path(self.state.exchange_dir)).manifest, timeout)
+        manifest = Authority.load(Path(self.state.exchange_dir)).manifest
+        ring_peers = () if self.state.settings.seeds else self.state.peers
+        wait_until_ready(peers, manifest, timeout, ring_peers)
 
     def _get_fork_server(self) -> ForkServer:
         if self._fork_server is None:

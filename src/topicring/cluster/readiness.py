@@ -5,7 +5,7 @@ import logging
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -16,15 +16,18 @@ from topicring.balancing.view import compute_range_count
 from topicring.cluster.fork_server import describe_log
 from topicring.cluster.state import ClusterPeer
 from topicring.model.api import ProbeResponse, Ring, Status
+from topicring.model.election import ElectionPlan
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.manifest import Manifest
 from topicring.model.ring import VOTER_COUNT
+from topicring.server.control import send_command
 
 logger = logging.getLogger(__name__)
 
 Body = TypeVar("Body")
 
 _POLL_INTERVAL = 0.1
+_ELECTION_CHECK_INTERVAL = 3.0
 _REPORT_INTERVAL = 20.0
 _REQUEST_TIMEOUT = 5.0
 _SAMPLED_MAP_COUNT = 32
@@ -36,10 +39,29 @@ def wait_until_listening(peers: Sequence[ClusterPeer], timeout: float) -> None:
     _wait_for_each_peer(peers, _is_listening, timeout)
 
 
-def wait_until_ready(peers: Sequence[ClusterPeer], manifest: Manifest, timeout: float) -> None:
-    """Raise if a peer exits, or if no further peer becomes ready for `timeout` seconds."""
+def wait_until_ready(
+    peers: Sequence[ClusterPeer],
+    manifest: Manifest,
+    timeout: float,
+    ring_peers: Sequence[ClusterPeer] = (),
+) -> None:
+    """Raise if a peer exits, or if no further peer becomes ready for `timeout` seconds.
+
+    `ring_peers` are all peers of a ring that the cluster has founded. If they all run, a group of 3
+    among them gets the confirmation that it needs after a reboot.
+    """
+    next_check_time = time.monotonic() + _ELECTION_CHECK_INTERVAL
+
+    def check_peer(peer: ClusterPeer) -> bool:
+        nonlocal next_check_time
+        is_ready = _is_ready(peer)
+        if not is_ready and ring_peers and time.monotonic() >= next_check_time:
+            _confirm_election(peer, ring_peers, timeout)
+            next_check_time = time.monotonic() + _ELECTION_CHECK_INTERVAL
+        return is_ready
+
     if peers:
-        _wait_for_each_peer(peers, _is_ready, timeout)
+        _wait_for_each_peer(peers, check_peer, timeout)
         _wait_until_settled(peers, manifest, timeout)
         # A split moves members to a new group, where they must catch up again.
         _wait_for_each_peer(peers, _is_ready, timeout)
@@ -57,6 +79,18 @@ def is_ring_settled(ring: Ring, peer_names: set[str], manifest: Manifest) -> boo
         if is_changing or lacks_voters:
             return False
     return len(ring.ranges) >= compute_range_count(manifest, len(member_names))
+
+
+def _confirm_election(peer: ClusterPeer, ring_peers: Sequence[ClusterPeer], timeout: float) -> None:
+    """Confirm the disks of the group of `peer`, unless an unreachable peer may have a newer one."""
+    data_directory = Path(peer.data_dir)
+    with suppress(TopicringError):  # The wait reports a peer that stays unready.
+        if reply := send_command(data_directory, "plan-election", timeout):
+            plan = msgspec.convert(reply, ElectionPlan)
+            names = {each.name for each in ring_peers}
+            is_local = names.issuperset([*plan.electors, *plan.missing_voters])
+            if is_local and all(map(_is_listening, ring_peers)):
+                send_command(data_directory, "run-election", timeout, plan_id=plan.plan_id)
 
 
 def _wait_for_each_peer(

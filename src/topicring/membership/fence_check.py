@@ -9,6 +9,10 @@ wins an election nor answers a quorum read, until it has the fences of
 
 A leader that confirms the member has passed the check itself. A voter on a suspended host has taken
 part in nothing meanwhile, so the other members on that host need no reply from it.
+
+After an outage of the whole ring, a missing voter would block this check forever. So a majority of
+the slots suffices once an operator has confirmed it. `--trust-disk` does that only for a group that
+owns all keys: any other may just be cut off from the peers that have recovered its range.
 """
 
 import asyncio
@@ -17,12 +21,15 @@ import functools
 import math
 from collections.abc import Iterable, Iterator
 
+from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.gossip import Gossip
 from topicring.membership.fence import Fence
 from topicring.membership.fences import FenceSet
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
+from topicring.raft.core import rules
 from topicring.replica.context import ReplicaContext
+from topicring.replica.handoff.steps import Step
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import TaskSet, gather_results
 from topicring.transport.method import Method
@@ -55,12 +62,20 @@ class FenceCheck:
         self._log = replica.log
         self._heard_names: set[str] = set()  # A new set for each check.
         self._optional_names: set[str] = set()  # Voters whose failed call counts as a reply.
+        self._is_majority_confirmed = False  # By an operator, for the current check.
+        # How long a check waits for all voters before `--trust-disk` confirms a majority.
+        self._trust_delay = context.timing.recovery_delay if context.trusts_disk else math.inf
+        self._started_at = context.runtime.get_time()
         self._pause_end = -math.inf
         self._earlier_pause = self._last_pause = 0.0  # Their sum is the cumulative pause.
         self._log.on_stall = self._handle_stall
 
     def list_unheard_voters(self) -> list[PeerInfo]:
         return self._list_unheard_peers(m.peer for m in self._log.latest_configuration.get_slots())
+
+    def confirm_majority(self) -> None:
+        """Let the current check end without the missing voters."""
+        self._is_majority_confirmed = True
 
     async def run(self) -> None:
         log = self._log
@@ -85,6 +100,7 @@ class FenceCheck:
         if self._log.is_suspended:  # An earlier check is unfinished.
             names &= self._heard_names | self._optional_names
         self._heard_names, self._optional_names = set(), names
+        self._is_majority_confirmed, self._started_at = False, self._runtime.get_time()
         self._log.suspend_service()
 
     def _record_pause(self, duration: float) -> None:
@@ -107,7 +123,7 @@ class FenceCheck:
         while log.is_suspended:
             if log.is_current():
                 self._resume_unless_fenced()
-            elif self._has_heard_all_voters():
+            elif self._has_heard_all_voters() or self._has_heard_confirmed_majority():
                 await self._ask_other_peers()
             if not log.is_suspended:
                 return
@@ -148,7 +164,7 @@ class FenceCheck:
         return [peer for peer in peers if peer.name not in heard_names]
 
     async def _ask_other_peers(self) -> None:
-        """Finish a check that has heard all voters, unless another peer knows a fence."""
+        """Finish a check that has heard enough voters, unless another peer knows a fence."""
         heard_names, peers = self._heard_names, self._list_other_peers()
         self._rng.shuffle(peers)
         # Those on this host have probably been down too.
@@ -168,6 +184,21 @@ class FenceCheck:
 
     def _has_heard_all_voters(self) -> bool:
         return self._log.last_index > 0 and not self.list_unheard_voters()
+
+    def _has_heard_confirmed_majority(self) -> bool:
+        is_trusted = self._runtime.get_time() >= self._started_at + self._trust_delay
+        if not (self._is_majority_confirmed or (is_trusted and self._is_only_group())):
+            return False
+        names = {self._endpoint.local.name, *self._heard_names}
+        return self._log.last_index > 0 and rules.has_slot_majority(
+            self._log.latest_configuration, names
+        )
+
+    def _is_only_group(self) -> bool:
+        """Return whether the group owns all keys, also after its unapplied entries."""
+        state, pending = self._replica.state, self._replica.machine.pending.values()
+        has_handoff = state.handoff is not None or any(isinstance(each, Step) for each in pending)
+        return state.interval == KEY_SPACE and not has_handoff
 
     def _resume_unless_fenced(self) -> None:
         if not self._fences.find_covering(self._replica):

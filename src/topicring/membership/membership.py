@@ -75,6 +75,8 @@ class Membership:
             return record.configuration_index if record else 0
 
         self.replica.log.watch_published_index(get_published_index)
+        if context.trusts_disk:
+            self.replica.log.trust_disk()
 
     @property
     def is_fenced(self) -> bool:

@@ -1,4 +1,4 @@
-"""How a member that hears from no leader finds out whether it still belongs to its group."""
+"""A member that hears from no leader: whether it still belongs to its group, and why it waits."""
 
 import asyncio
 
@@ -14,13 +14,18 @@ from topicring.membership.messages import (
 )
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, RangeRecord
+from topicring.raft.core import rules
+from topicring.raft.driver.log import ReplicatedLog
 from topicring.replica.context import ReplicaContext
 from topicring.replica.group_caller import GroupCaller
 from topicring.replica.replica import Replica
+from topicring.transport.endpoint import Endpoint
 
 CALL_TIMEOUT = 3.0
 # Far above the duration of a sweep, as `is_group_dissolved` requires.
 MIN_SILENCE_BEFORE_SWEEP = 10.0
+# Longer than an ordinary election, which needs no operator.
+MIN_SILENCE_BEFORE_ADVICE = 5.0
 
 
 def build_status_request(replica: Replica, is_leaving: bool) -> MemberStatusRequest:
@@ -58,6 +63,48 @@ def describe_removal_obstacle(reply: MemberStatusReply | None) -> str | None:
         "Unless a new peer joins, its group must merge with a neighbour, and the last handoff "
         f"failed: {reply.handoff_failure}"
     )
+
+
+def list_missing_voters(endpoint: Endpoint, log: ReplicatedLog) -> list[str]:
+    """Return the peers with a slot that do not answer; none unless the group waits for a leader.
+
+    Only then does every member keep calling all of them.
+    """
+    is_waiting = log.is_suspended or log.get_leader_silence() >= MIN_SILENCE_BEFORE_ADVICE
+    if log.leader or not (is_waiting and log.last_index):
+        return []
+    peers = (slot.peer for slot in log.latest_configuration.get_slots())
+    return sorted(
+        {p.name for p in peers if not endpoint.is_connected(p) or endpoint.is_suspected(p)}
+    )
+
+
+def describe_election_obstacle(endpoint: Endpoint, log: ReplicatedLog) -> str | None:
+    """Return why the group of `log` has no leader, and the remedy; None if it needs no operator."""
+    if log.lacks_election_evidence:
+        return (
+            "most voters have lost or old disks, so an unreachable later member may hold more "
+            "writes: start all peers, and if this persists, run `topicring recover`"
+        )
+    if endpoint.get_refusals():
+        return None  # Peers that refuse a link are not lost, so the advice would be wrong.
+    configuration, missing_names = log.latest_configuration, list_missing_voters(endpoint, log)
+    if missing_names:
+        obstacle = (
+            f"the group has no leader, and is waiting for {', '.join(missing_names)}: start or "
+            "reconnect every voter"
+        )
+        names = {slot.peer.name for slot in configuration.get_slots()}.difference(missing_names)
+        if rules.has_slot_majority(configuration, names):
+            return f"{obstacle}, or run `topicring recover` on this peer to resume with a majority"
+        return obstacle
+    is_waiting = not log.leader and log.get_leader_silence() >= MIN_SILENCE_BEFORE_ADVICE
+    if is_waiting and log.last_index and rules.list_small_sets(configuration):
+        return (
+            "the group has no leader. If most of its voters have rebooted, it is too small to rule "
+            "out restored disks by itself: run `topicring recover` on this peer to confirm them"
+        )
+    return None
 
 
 async def fetch_fresh_record(context: ReplicaContext, hint: RangeRecord) -> RangeRecord | None:

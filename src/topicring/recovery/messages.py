@@ -5,7 +5,13 @@ import msgspec
 from topicring.curve.interval import Interval
 from topicring.membership.fence import Fence
 from topicring.model.ring import GroupId, PeerInfo
-from topicring.raft.core.state import Configuration, Lineage, Tombstone, WatermarkEvidence
+from topicring.raft.core.state import (
+    Configuration,
+    DiskTrust,
+    Lineage,
+    Tombstone,
+    WatermarkEvidence,
+)
 from topicring.raft.storage.disk import Identity
 from topicring.replica.commands import Takeover
 from topicring.replica.handoff.steps import Incoming, Outgoing
@@ -38,6 +44,7 @@ class MemberReport(msgspec.Struct, array_like=True):
     published_index: int = 0  # Of the configuration in its newest range record of the group.
     has_rival_fork: bool = False  # It is closed until a recovery chooses between two histories.
     is_diverged: bool = False  # It is quarantined as `CopyOrigin.DIVERGED`.
+    disk_trust: DiskTrust = DiskTrust.CONTINUED  # As in `Vote`.
 
 
 class SurveyRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

@@ -13,7 +13,7 @@ from topicring.membership.fences import FenceSet
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.raft.core import rules
-from topicring.raft.core.state import Tombstone, WatermarkEvidence
+from topicring.raft.core.state import DiskTrust, ElectorEvidence, Tombstone, WatermarkEvidence
 from topicring.recovery.copies import COPY_TIMEOUT
 from topicring.recovery.messages import (
     FIND_MISSING_REQUESTS,
@@ -203,7 +203,7 @@ def _find_live_group(
             is_fenced = fences.covers(member.identity.group_id, state.generation, state.interval)
             return None if is_fenced else SurveyedGroup(member, state)
     unfenced = [member for member in members if not member.is_fenced]
-    if any(member.has_leader or _can_win_election(member, replies) for member in unfenced):
+    if any(member.has_leader or can_win_election(member, replies) for member in unfenced):
         names = ", ".join(sorted(member.peer.name for member in unfenced))
         raise UnavailableError(
             f"group {members[0].identity.group_id:x} (reachable: {names}) has a leader or can "
@@ -272,14 +272,14 @@ def _can_pass_fence_check(member: MemberReport, replies: dict[str, SurveyReply])
     )
 
 
-def _can_win_election(candidate: MemberReport, replies: dict[str, SurveyReply]) -> bool:
+def can_win_election(candidate: MemberReport, replies: dict[str, SurveyReply]) -> bool:
     """Return whether the surveyed peers would elect `candidate`, if they reached each other."""
     configuration, position = candidate.configuration, candidate.last_position
     group_id = candidate.identity.group_id
     if candidate.is_suspended and not _can_pass_fence_check(candidate, replies):
         return False
     voter_ids = set()
-    electors: dict[str, tuple[bool, WatermarkEvidence]] = {}  # The peers that would vote.
+    electors: dict[str, ElectorEvidence] = {}  # The peers that would vote.
     for name in {member.peer.name for member in configuration.get_slots()} & replies.keys():
         if not configuration.admits_version(replies[name].peer):
             continue
@@ -287,22 +287,23 @@ def _can_win_election(candidate: MemberReport, replies: dict[str, SurveyReply]) 
         if member is not None and member.identity.group_id == group_id:
             if member.last_position <= position and not member.is_fenced:
                 voter_ids.add(member.identity.member_id)
-                electors[name] = (
+                electors[name] = ElectorEvidence(
                     rules.may_lack_entries(member.last_position, member.lost_position, position),
                     WatermarkEvidence(member.identity.member_id, member.lost_position),
+                    member.disk_trust,
                 )
         elif tombstones is not None:
             tombstone = tombstones.get(group_id, Tombstone())
             if rules.is_past_tombstone(position, candidate.lineage, tombstone):
                 watermark = replies[name].watermarks.get(group_id, WatermarkEvidence())
-                electors[name] = tombstone.winner is None, watermark
+                may_lack_entries = tombstone.winner is None
+                electors[name] = ElectorEvidence(may_lack_entries, watermark, DiskTrust.DISPROVED)
     _, last_index = position
     is_voter = candidate.identity.member_id in configuration.get_voter_ids()
     return last_index > 0 and (
         (is_voter and rules.has_quorum(configuration, voter_ids))
         or (
-            rules.has_all_electors(configuration, electors)
-            and rules.has_vouching_electors(configuration, position, electors)
+            rules.can_win_recovery_election(configuration, position, electors)
             and rules.has_published_configuration(last_index, candidate.published_index)
         )
     )

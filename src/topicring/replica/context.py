@@ -32,3 +32,4 @@ class ReplicaContext:
     directory: Directory
     counters: Counters
     read_policy: ReadPolicy
+    trusts_disk: bool = False  # The operator states that the directory is never restored or cloned.

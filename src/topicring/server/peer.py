@@ -11,6 +11,7 @@ from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.membership.liveness import find_leaderless_ids
 from topicring.membership.reservation import FounderReservation
 from topicring.membership.service import MembershipService
+from topicring.membership.status import describe_election_obstacle
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
@@ -19,6 +20,7 @@ from topicring.model.status import PeerStatus, Role
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.router import LogRouter
 from topicring.raft.storage.disk import Disk
+from topicring.recovery.election import ConfirmedElection
 from topicring.recovery.procedure import RecoveryProcedure
 from topicring.recovery.quarantine import QuarantineCleaner
 from topicring.recovery.service import RecoveryService
@@ -46,6 +48,7 @@ class Peer:
         seeds: Sequence[str],
         timing: Timing | None = None,
         read_policy: ReadPolicy = DEFAULT_READ_POLICY,
+        trusts_disk: bool = False,
     ) -> None:
         self.runtime = runtime
         self.manifest = manifest
@@ -65,6 +68,7 @@ class Peer:
             directory=self.gossip,
             counters=Counters(),
             read_policy=read_policy,
+            trusts_disk=trusts_disk,
         )
         replicas = ReplicaService(self._context)
         self.coordinator = Coordinator(
@@ -82,6 +86,7 @@ class Peer:
         )
         self.membership = MembershipLifecycle(self._context, self.gossip, replicas)
         self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)
+        self.election = ConfirmedElection(endpoint, self.membership)
         self._cleaner = QuarantineCleaner(self._context, self.gossip, self.membership)
         self.doctor = Doctor(self._context, self.membership, self.get_status)
         HandoffService(self._context, replicas, self.membership.fences.covers_handoff)
@@ -253,23 +258,12 @@ class Peer:
             return "fenced by a recovery: if this persists, run `topicring recover` again"
         if replica is None:
             return self.membership.get_join_refusal() or "joining a group"
-        if replica.log.lacks_election_evidence:
-            return (
-                "most voters have lost or old disks, so an unreachable later member may hold more "
-                "writes: start all peers, and if this persists, run `topicring recover`"
-            )
+        if obstacle := describe_election_obstacle(self.endpoint, replica.log):
+            return obstacle
         if replica.state.interval is None and replica.log.leader:
             return "receiving a range"
         if verdict := replica.log.verdict:
             return verdict.describe()
-        current = self.membership.current
-        # Peers that refuse a link are not lost, so the advice would be wrong.
-        if current and replica.log.is_suspended and not self.endpoint.get_refusals():
-            names = ", ".join(sorted({p.name for p in current.fence_check.list_unheard_voters()}))
-            return (
-                "the group has no leader, and may have been recovered while this peer was down: "
-                f"waiting for {names or 'a running group'}; if lost, run `topicring recover`"
-            )
         if replica.state.interval is None or not replica.log.is_current():
             return "catching up, or the group has no leader"
         if not self.gossip.range_map.is_complete:

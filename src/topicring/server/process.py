@@ -265,6 +265,7 @@ class _PeerProcess:
             self._build_peer_info(),
             settings.seeds,
             read_policy=settings.read_policy,
+            trusts_disk=settings.trusts_disk,
         )
         peer.traffic = network.traffic
         return peer
@@ -291,6 +292,10 @@ class _PeerProcess:
             "get-removal-obstacle": get_removal_obstacle,
             "doctor": lambda _: peer.doctor.run_checks(),
             **create_recovery_handlers(peer.recovery, verifier),
+            "plan-election": lambda _: peer.election.plan_election(),
+            "run-election": lambda arguments: peer.election.run_election(
+                arguments.get("plan_id", "")
+            ),
         }
         return ControlServer(self._settings.data_directory, handlers, {"leave", "doctor"})
 

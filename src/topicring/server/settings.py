@@ -34,6 +34,7 @@ class ProcessSettings:
     log_level: str
     read_policy: ReadPolicy
     avoids_voting: bool = False
+    trusts_disk: bool = False
     max_memory_bytes: int | None = None
     max_disk_bytes: int | None = None
 

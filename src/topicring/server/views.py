@@ -7,6 +7,7 @@ from importlib import metadata
 
 from topicring.balancing.spread import DOMAIN_KINDS, find_critical_domains
 from topicring.curve.interval import KEY_SPACE_END, Interval
+from topicring.membership.status import list_missing_voters
 from topicring.model import api
 from topicring.model.ring import VOTER_COUNT, RangeRecord
 from topicring.server.peer import Peer
@@ -24,7 +25,12 @@ def describe_ring(peer: Peer) -> api.Ring:
     range_map, leaderless_ids = peer.gossip.range_map, peer.find_leaderless_ids()
     records = [peer.apply_logged_members(route.record) for route in range_map.routes]
     ranges = [
-        _describe_range(route.interval, record, record.group_id in leaderless_ids)
+        _describe_range(
+            route.interval,
+            record,
+            record.group_id in leaderless_ids,
+            _list_awaited_voters(peer, record),
+        )
         for route, record in zip(range_map.routes, records, strict=True)
     ]
     peers = [member.peer for record in records for member in record.members]
@@ -93,7 +99,17 @@ def describe_status(peer: Peer, pss_bytes: int | None, mean_fanout: float | None
     )
 
 
-def _describe_range(interval: Interval, record: RangeRecord, is_leaderless: bool) -> api.RingRange:
+def _list_awaited_voters(peer: Peer, record: RangeRecord) -> list[str]:
+    """Return the missing voters of the peer's own group, while no leader can report them."""
+    replica = peer.membership.replica
+    if replica is None or replica.identity.group_id != record.group_id:
+        return []
+    return list_missing_voters(peer.endpoint, replica.log)
+
+
+def _describe_range(
+    interval: Interval, record: RangeRecord, is_leaderless: bool, awaited_names: list[str]
+) -> api.RingRange:
     load, members = record.load, record.members
     voters = [member for member in members if member.is_voter]
     # After a reboot, a peer's new id is listed last, and votes only once it has replaced the old.
@@ -107,8 +123,11 @@ def _describe_range(interval: Interval, record: RangeRecord, is_leaderless: bool
     impairments = {names[key]: value.label for key, value in load.impairments if key in names}
     unreachable = [names[each] for each in load.unreachable_ids if each in names]
     leader = None if record.leader_id is None else names.get(record.leader_id)
-    if is_leaderless:
+    # Only a leader measures the members' health.
+    if is_leaderless or awaited_names or record.leader_id is None:
         leader, healthy_voters = None, []
+    if awaited_names:
+        unreachable, impairments = awaited_names, {}
     handoff = None
     if (summary := load.handoff) is not None:
         partner = _format_id(summary.partner_id)

@@ -85,7 +85,7 @@ async def cut_all_power(injector, nodes):
         await cut_power(injector, "blackout", injector.exchange.hosts)
 
 
-async def cut_power(injector, name, hosts):
+async def cut_power(injector, name, hosts, duration=None):
     exchange = injector.exchange
     hosts = [host for host in hosts if host.is_powered]
     if not injector.model.admit_reboot([n for n in exchange.nodes.values() if n.host in hosts]):
@@ -93,7 +93,7 @@ async def cut_power(injector, name, hosts):
     injector.record_fault(name, hosts)
     for host in hosts:
         host.power_off()
-    await injector.hold_fault()
+    await injector.hold_fault(duration)
     for host in hosts:
         host.power_on()
         exchange.start_nodes(host)  # Includes the nodes that were added during the outage.

@@ -29,7 +29,12 @@ def create_node(index):
     drive = SimpleNamespace(image=DiskImage(replica))
     host = SimpleNamespace(boot_id="", is_powered=True)
     return SimpleNamespace(
-        name=f"p{index}", stored_identity=replica.identity, drive=drive, host=host, is_ready=False
+        trusts_disk=False,
+        name=f"p{index}",
+        stored_identity=replica.identity,
+        drive=drive,
+        host=host,
+        is_ready=False,
     )
 
 

@@ -6,7 +6,7 @@ from topicring.model.ring import MemberId, PeerInfo, generate_id
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.messages import Vote, VoteRequest
-from topicring.raft.core.state import Tombstone, WatermarkEvidence
+from topicring.raft.core.state import DiskTrust, ElectorEvidence, Tombstone, WatermarkEvidence
 from topicring.raft.core.timing import Timing
 
 _FIRST_RETRY_FRACTION = 0.1  # Of the heartbeat interval.
@@ -28,6 +28,7 @@ def build_vote(local: LocalState, request: VoteRequest, now: float) -> Vote:
         ),
         wall_time=local.get_wall_time(),
         watermark=WatermarkEvidence(local.id, local.lost_position),
+        disk_trust=local.get_disk_trust(now),
     )
 
 
@@ -52,6 +53,7 @@ def build_copyless_vote(
         highest_deadline=math.inf,
         wall_time=-math.inf,
         watermark=watermark,
+        disk_trust=DiskTrust.DISPROVED,
     )
 
 
@@ -64,6 +66,7 @@ class Campaign:
         )
         self._retry_interval = local.timing.heartbeat_interval * _FIRST_RETRY_FRACTION
         self._deferred_until = -math.inf
+        self._started_at = now
         self.is_pre_vote = is_pre_vote
         self.retry_deadline = now
         self.votes: dict[MemberId, Vote] = {}
@@ -117,21 +120,30 @@ class Campaign:
         return rules.has_quorum(self._local.log.configuration, voter_ids)
 
     def _can_recover(self, now: float) -> bool:
-        log, votes = self._local.log, self.get_electors().values()
-        if not rules.has_all_electors(log.configuration, {vote.peer.name for vote in votes}):
+        local, log, votes = self._local, self._local.log, self.get_electors().values()
+        configuration, position = log.configuration, log.last_position
+        electors = {
+            vote.peer.name: ElectorEvidence(vote.may_lack_entries, vote.watermark, vote.disk_trust)
+            for vote in votes
+        }
+        has_all_electors = rules.has_all_electors(configuration, electors)
+        # A majority waits for the other votes, so that all peers get their slots in one step.
+        if not has_all_electors and now < self._started_at + local.timing.heartbeat_interval:
             return False
-        evidence = {vote.peer.name: (vote.may_lack_entries, vote.watermark) for vote in votes}
-        if not (
-            rules.has_vouching_electors(log.configuration, log.last_position, evidence)
-            and rules.has_published_configuration(log.last_index, self._local.get_published_index())
-        ):
-            self._local.lacked_evidence_at = now
+        is_current = rules.has_published_configuration(log.last_index, local.get_published_index())
+        if not (is_current and rules.can_win_recovery_election(configuration, position, electors)):
+            can_confirm = rules.has_trusted_majority(configuration, electors, DiskTrust.UNCONFIRMED)
+            if has_all_electors and not (is_current and can_confirm):
+                local.lacked_evidence_at = now
             return False
-        if not rules.have_one_host_leases_expired(log, self._local.peer, votes):
+        if not rules.have_one_host_leases_expired(log, local.peer, votes):
             return False
-        # Voters that could hold an ordinary election get the time to do so.
+        # Voters that could hold an ordinary election get the time to do so. And unless the votes
+        # are proof by themselves, a member with a newer log gets the time to contact the electors.
         is_delayed = self.is_pre_vote and (
-            self._has_voted_quorum() or rules.needs_recovery_delay(votes)
+            self._has_voted_quorum()
+            or rules.list_small_sets(configuration)
+            or not rules.can_elect_automatically(configuration, position, electors)
         )
         silence = min(vote.silence for vote in self.votes.values())
-        return not is_delayed or silence >= self._local.timing.recovery_delay
+        return not is_delayed or silence >= local.timing.recovery_delay

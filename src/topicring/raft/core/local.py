@@ -12,9 +12,11 @@ from topicring.raft.core.lease import LeaseHolder
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Message
 from topicring.raft.core.silence import NewestCandidate
-from topicring.raft.core.state import HardState, IdOrigin, Position, Tombstone
+from topicring.raft.core.state import DiskTrust, HardState, IdOrigin, Position, Tombstone
 from topicring.raft.core.timing import Timing
 
+# An operator's confirmation says nothing about a clone that is made later.
+CONFIRMATION_LIFETIME = 45.0
 _ALLOWANCE_HALF_LIFE = 5.0
 _MAX_ALLOWANCE = 2.0
 _MIN_DELAY = 0.005
@@ -45,6 +47,8 @@ class LocalState:
         """
         self.id = member_id
         self.id_origin = id_origin
+        self.trusts_disk = False  # The peer runs with `--trust-disk`.
+        self.disk_confirmed_at = -math.inf  # When an operator last confirmed the disk of this id.
         self.peer = peer
         self.lost_position = lost_position
         self.tombstone = Tombstone(min_position)
@@ -68,7 +72,7 @@ class LocalState:
         self.newest_candidate = NewestCandidate(timing.recovery_delay)
         # Of the configuration in the newest range record of this group that the peer has.
         self.get_published_index: Callable[[], int] = lambda: 0
-        # When all electors last voted without proving that the log is complete.
+        # When all electors last voted, and not even a confirmation would have elected this log.
         self.lacked_evidence_at = -math.inf
         self.is_low_latency = False
         self.heartbeat_interval = timing.heartbeat_interval
@@ -111,6 +115,13 @@ class LocalState:
             if self.id in configuration.get_voter_ids():
                 return configuration.get_member(self.id)
         return None
+
+    def get_disk_trust(self, now: float) -> DiskTrust:
+        if rules.is_disk_disproved(self.log.last_position, self.lost_position):
+            return DiskTrust.DISPROVED
+        if now < self.disk_confirmed_at + CONFIRMATION_LIFETIME:
+            return DiskTrust.CONFIRMED
+        return rules.get_standing_trust(self.id_origin, self.trusts_disk)
 
     def get_silence(self, position: Position, now: float) -> float:
         """Return the seconds since this member heard of a leader, or of a log after `position`."""

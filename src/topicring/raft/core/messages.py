@@ -4,7 +4,7 @@ import msgspec
 
 from topicring.model.impairment import Impairment
 from topicring.model.ring import PeerInfo
-from topicring.raft.core.state import Entry, Position, WatermarkEvidence
+from topicring.raft.core.state import DiskTrust, Entry, Position, WatermarkEvidence
 
 
 class Grant(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -102,6 +102,8 @@ class Vote(_Message, frozen=True, tag=3):
     highest_deadline: float  # Of those leases.
     wall_time: float
     watermark: WatermarkEvidence = WatermarkEvidence()
+    # A peer of protocol 5 cannot be confirmed, so it keeps the automatic election of its release.
+    disk_trust: DiskTrust = DiskTrust.CONTINUED
 
 
 class TimeoutNow(_Message, frozen=True, tag=4):

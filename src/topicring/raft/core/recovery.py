@@ -1,10 +1,10 @@
 """The two entries with which the winner of a recovery election restores a quorum.
 
-A reboot gives a voter a new id, so after a power cut no configured id is left. Each peer with a
-slot then votes under any id, as an *elector*.
+A reboot gives a voter a new id, so after a power cut no configured id is left. A peer with a
+slot then votes under any id, as an *elector*. `rules.can_win_recovery_election` says which suffice.
 
-1. The *recovery entry* vacates each slot whose id is not an elector's. It commits once every
-   elector with a copy has synced it. From then on, no log without it can win an election.
+1. The *recovery entry* vacates each slot whose peer has voted under another id. It commits once
+   every elector with a copy has synced it. From then on, no log without it can win an election.
 2. The next entry gives the vacant slots to their electors, and commits in the ordinary way.
 
 A single entry would be unsafe: two processes of one peer could each fill its slot in another log.

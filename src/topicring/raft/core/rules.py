@@ -4,7 +4,7 @@ Callers use `rules.name(...)`, so that a test can replace one rule and observe t
 """
 
 import math
-from collections.abc import Collection, Container, Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 
 from topicring.model.clocks import CLOCK_QUORUM, MAX_CLOCK_OFFSET, LeaseMode
 from topicring.model.ring import (
@@ -18,7 +18,15 @@ from topicring.model.ring import (
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Status, Vote, VoteRequest
 from topicring.raft.core.progress import LeaseBound, Progress
-from topicring.raft.core.state import Configuration, Lineage, Position, Tombstone, WatermarkEvidence
+from topicring.raft.core.state import (
+    Configuration,
+    DiskTrust,
+    ElectorEvidence,
+    IdOrigin,
+    Lineage,
+    Position,
+    Tombstone,
+)
 
 # The fault model's limit on the peers of one configuration that have lost data.
 MAX_LOSSY_ELECTORS = COPY_COUNT - 1
@@ -46,6 +54,21 @@ def has_quorum(configuration: Configuration, member_ids: Container[MemberId]) ->
         > len(voter_ids)
         for voter_ids in configuration.get_voter_sets()
     )
+
+
+def has_slot_majority(configuration: Configuration, names: Container[str]) -> bool:
+    """Return whether the peers in `names` have most slots of each set, under whichever ids."""
+    slots = [slot for slot in configuration.get_slots() if slot.peer.name in names]
+    return all(_has_most_slots(slots, slot_ids) for slot_ids in configuration.get_voter_sets())
+
+
+def _has_most_slots(slots: Iterable[Member], slot_ids: Sequence[MemberId]) -> bool:
+    return 2 * _count_peers(slots, slot_ids) > len(slot_ids)
+
+
+def _count_peers(slots: Iterable[Member], slot_ids: Container[MemberId]) -> int:
+    """Release 0.3.0 could give a peer two slots in one set. They count once."""
+    return len({slot.peer.name for slot in slots if slot.id in slot_ids})
 
 
 def get_old_voter_ids(current: Configuration, members: Iterable[Member]) -> tuple[MemberId, ...]:
@@ -86,6 +109,84 @@ def get_voted_deadline(highest_deadline: float, has_grant: bool) -> float:
 # Recovery elections. recovery.py describes them.
 
 
+def can_win_recovery_election(
+    configuration: Configuration, position: Position, electors: Mapping[str, ElectorEvidence]
+) -> bool:
+    """Return whether `electors`, by peer name, elect the log that ends at `position`."""
+    return can_elect_automatically(configuration, position, electors) or has_trusted_majority(
+        configuration, electors, DiskTrust.CONFIRMED
+    )
+
+
+def can_elect_automatically(
+    configuration: Configuration, position: Position, electors: Mapping[str, ElectorEvidence]
+) -> bool:
+    """Return whether `electors` prove the log complete, although 2 of their disks may be old."""
+    slots = _list_trusted_slots(configuration, electors, DiskTrust.CONTINUED)
+    return (
+        has_all_electors(configuration, electors)
+        and has_vouching_electors(configuration, position, electors)
+        and all(_has_most_slots(slots, slot_ids) for slot_ids in list_small_sets(configuration))
+    )
+
+
+def list_small_sets(configuration: Configuration) -> list[tuple[MemberId, ...]]:
+    """Return the voter sets in which 2 old disks are a majority that may have replaced the rest."""
+    return [
+        slot_ids
+        for slot_ids in configuration.get_voter_sets()
+        if _count_peers(configuration.members, slot_ids) <= COPY_COUNT
+    ]
+
+
+def has_trusted_majority(
+    configuration: Configuration, electors: Mapping[str, ElectorEvidence], min_trust: DiskTrust
+) -> bool:
+    """Return whether most slots of each set have voted under their own ids, or with `min_trust`.
+
+    A disk that was neither restored nor cloned has all that its peer has promised under any id.
+    Such a majority therefore meets every earlier quorum, as in an ordinary election.
+    """
+    slots = _list_trusted_slots(configuration, electors, min_trust)
+    return all(_has_most_slots(slots, slot_ids) for slot_ids in configuration.get_voter_sets())
+
+
+def _list_trusted_slots(
+    configuration: Configuration, electors: Mapping[str, ElectorEvidence], min_trust: DiskTrust
+) -> list[Member]:
+    voter_ids = configuration.get_voter_ids()
+    return [
+        slot
+        for slot in configuration.get_slots()
+        if (elector := electors.get(slot.peer.name))
+        and not elector.may_lack_entries
+        and (
+            elector.disk_trust >= min_trust
+            or (elector.watermark.member_id == slot.id and slot.id in voter_ids)
+        )
+    ]
+
+
+def get_standing_trust(origin: IdOrigin, trusts_disk: bool) -> DiskTrust:
+    """Return the trust in a disk that no operator has confirmed for its present id.
+
+    `--trust-disk` vouches for a start, but not for a stall, which may be a memory snapshot.
+    """
+    if trusts_disk:
+        is_stall = origin in (IdOrigin.STALL, IdOrigin.STALL_BEFORE_ADMISSION)
+        return DiskTrust.CONTINUED if is_stall else DiskTrust.CONFIRMED
+    is_start = origin in (IdOrigin.START, IdOrigin.STALL_BEFORE_ADMISSION)
+    return DiskTrust.UNCONFIRMED if is_start else DiskTrust.CONTINUED
+
+
+def is_disk_disproved(position: Position, lost_position: Position) -> bool:
+    """Return whether the copy is empty, or has not grown since a watermark showed it to be old.
+
+    Even with every entry, an old copy may have forgotten a vote.
+    """
+    return position <= lost_position
+
+
 def has_all_electors(configuration: Configuration, names: Container[str]) -> bool:
     """Any peer with a slot may hold the only copy of an acknowledged entry that is still intact."""
     return all(member.peer.name in names for member in configuration.get_slots())
@@ -97,44 +198,35 @@ def may_lack_entries(position: Position, lost_position: Position, candidate: Pos
 
 
 def has_vouching_electors(
-    configuration: Configuration,
-    position: Position,
-    electors: Mapping[str, tuple[bool, WatermarkEvidence]],
+    configuration: Configuration, position: Position, electors: Mapping[str, ElectorEvidence]
 ) -> bool:
     """Every majority needs an elector that vouches for having synced nothing after `position`.
 
-    Otherwise that majority may have replaced the other voters. `electors` has `may_lack_entries`
-    and the watermark of each peer with a slot. A vacant slot may since have gone to another id.
+    Otherwise that majority may have replaced the other voters. A vacant slot may since have gone
+    to another id.
     """
-    is_new_ring = configuration.settings.is_first_group and position[1] == 1  # It has no write.
-    if sum(is_lossy for is_lossy, _ in electors.values()) > MAX_LOSSY_ELECTORS and not is_new_ring:
+    if sum(elector.may_lack_entries for elector in electors.values()) > MAX_LOSSY_ELECTORS:
         return False
-    vouching_ids = set()
-    for slot in configuration.get_slots():
-        is_lossy, watermark = electors.get(slot.peer.name, (True, WatermarkEvidence()))
-        if watermark.lost_position <= position and (
-            not is_lossy
-            or (watermark.member_id == slot.id and slot.id not in configuration.settings.vacant_ids)
-            or is_new_ring
-        ):
-            vouching_ids.add(slot.id)
+    voter_ids = configuration.get_voter_ids()
+    vouching_ids = {
+        slot.id
+        for slot in configuration.get_slots()
+        if (elector := electors.get(slot.peer.name))
+        and elector.watermark.lost_position <= position
+        and (
+            not elector.may_lack_entries
+            or (elector.watermark.member_id == slot.id and slot.id in voter_ids)
+        )
+    }
     return all(
-        2 * len(vouching_ids.intersection(voter_ids)) >= len(voter_ids)
-        for voter_ids in configuration.get_voter_sets()
+        2 * len(vouching_ids.intersection(slot_ids)) >= len(slot_ids)
+        for slot_ids in configuration.get_voter_sets()
     )
 
 
 def has_published_configuration(last_index: int, published_index: int) -> bool:
     """A range record has a committed configuration, so a log that ends before it is an old copy."""
     return last_index >= published_index
-
-
-def needs_recovery_delay(electors: Collection[Vote]) -> bool:
-    """The old disks of a small group that has since grown look like a power cut, on any hosts.
-
-    The delay gives the current members time to contact the electors.
-    """
-    return len(electors) <= COPY_COUNT
 
 
 def have_one_host_leases_expired(
@@ -167,12 +259,19 @@ def is_past_tombstone(position: Position, lineage: Lineage | None, tombstone: To
 def get_vacated_ids(
     configuration: Configuration, electors: Mapping[MemberId, Vote]
 ) -> tuple[MemberId, ...]:
-    """An id that has not voted may still run elsewhere, and must complete no later quorum."""
+    """An elector's earlier id may still run elsewhere, and must complete no later quorum.
+
+    An absent peer keeps its slot, like any voter that has missed an election.
+    """
+    names = {vote.peer.name for vote in electors.values()}
     return tuple(
         member.id
         for member in configuration.get_slots()
         if member.id in configuration.settings.vacant_ids
-        or not (member.id in electors and electors[member.id].has_copy)
+        or (
+            member.peer.name in names
+            and not (member.id in electors and electors[member.id].has_copy)
+        )
     )
 
 

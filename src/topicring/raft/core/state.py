@@ -1,6 +1,7 @@
 """The values that a member keeps on disk."""
 
 import enum
+from typing import NamedTuple
 
 import msgspec
 
@@ -17,6 +18,15 @@ class IdOrigin(enum.IntEnum):
     STALL = 1  # The process lost its last id after a stall or a clock step.
     LEGACY_WATERMARK = 2  # The copy matches a watermark of release 0.3.0, whose id is not adopted.
     STALL_BEFORE_ADMISSION = 3  # Like STALL, but no leader had admitted the last id of a START.
+
+
+class DiskTrust(enum.IntEnum):
+    """How far a copy can stand in for its peer's earlier id. A higher value includes the lower."""
+
+    DISPROVED = 0  # There is no copy, or a watermark has shown that it is an old one.
+    UNCONFIRMED = 1  # It may be a restored or cloned directory.
+    CONTINUED = 2  # It is the directory of that id, unless the memory was restored with it.
+    CONFIRMED = 3  # An operator states that it was neither restored nor cloned.
 
 
 class Elector(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -72,6 +82,14 @@ class WatermarkEvidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
     lost_position: Position = (0, 0)  # The furthest that it had synced on a disk that it now lacks.
 
 
+class ElectorEvidence(NamedTuple):
+    """What a vote says about the elector's disk."""
+
+    may_lack_entries: bool
+    watermark: WatermarkEvidence
+    disk_trust: DiskTrust
+
+
 class Settings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What a configuration holds besides its members. Each id is that of a member.
 
@@ -84,7 +102,7 @@ class Settings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     vacant_ids: tuple[MemberId, ...] = ()
     lease_mode: LeaseMode = LeaseMode.QUORUM
     recoveries: tuple[Recovery, ...] = ()  # All in the log, up to this configuration.
-    is_first_group: bool = False  # `bootstrap` created the group, without data.
+    is_first_group: bool = False  # Only release 0.5.0 reads it.
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -19,7 +19,7 @@ class Timing:
     max_lease_duration: float = MAX_LEASE_DURATION
     # The silence after which a leader treats a member as unreachable.
     member_timeout: float = 2.5
-    # How long the peers of a small group wait for a newer log before a recovery election.
+    # How long a small group, or a mere majority, waits for a newer log before a recovery election.
     recovery_delay: float = 10.0
     # How long after a voter majority a lease holder may acknowledge a small entry.
     max_lag: float = 0.4

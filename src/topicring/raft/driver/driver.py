@@ -16,7 +16,7 @@ from topicring.raft.core.local import LocalState
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Append, Message, ShortAppend
 from topicring.raft.core.node import Node
-from topicring.raft.core.state import HardState
+from topicring.raft.core.state import DiskTrust, HardState
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.applier import Applier
 from topicring.raft.driver.machine import StateMachine
@@ -165,6 +165,17 @@ class Driver:
             self._schedule_flush()
         else:
             self._flush_effects()
+
+    def get_disk_trust(self) -> DiskTrust:
+        return self._local.get_disk_trust(self._runtime.get_time())
+
+    def trust_disk(self) -> None:
+        """Record the standing statement of `--trust-disk`."""
+        self._local.trusts_disk = True
+
+    def confirm_disk(self) -> None:
+        """Record an operator's statement that the disk of this id was not restored or cloned."""
+        self._local.disk_confirmed_at = self._runtime.get_time()
 
     def detect_stall(self) -> None:
         """After a pause, requests may be handled before the timer that reveals it."""

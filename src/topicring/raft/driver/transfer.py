@@ -155,7 +155,10 @@ class SnapshotSource:
             )
 
         members = [each.member for each in (leader.tracker.own, *followers)]
-        return SourceReply(min(members, key=rank_source), local.term, local.log.base_index, size)
+        # A new copy must include its admission. With less, it would lack entries that its peer had
+        # synced on a lost disk, and an operator would truthfully confirm it.
+        min_index = max(local.log.base_index, local.log.get_active_configurations()[0].index)
+        return SourceReply(min(members, key=rank_source), local.term, min_index, size)
 
     async def serve_chunk(self, request: ChunkRequest) -> Chunk:
         transfer = self._find_transfer(request) or self._begin_transfer(request)

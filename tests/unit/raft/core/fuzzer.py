@@ -5,6 +5,7 @@ For a long run: `python -m tests.unit.raft.core.fuzzer FIRST_SEED LAST_SEED`.
 
 import contextlib
 import itertools
+import math
 import sys
 from collections import Counter
 
@@ -14,11 +15,17 @@ from tests.unit.raft.core.group import Group, create_member
 from topicring.model.clocks import MAX_CLOCK_OFFSET, LeaseMode
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import COPY_COUNT, MAX_CLOCK_DRIFT
+from topicring.raft.core import rules
 from topicring.raft.core.modes import set_best_mode
-from topicring.raft.core.state import Tombstone
+from topicring.raft.core.state import IdOrigin, Tombstone
+from topicring.raft.core.timing import Timing
 
 _ACTION_COUNT = 150
 _MAX_MEMBER_COUNT = 8
+
+
+class _GrantRequiredError(Exception):
+    """The faults have left a group of 3 without a majority of intact copies."""
 
 
 class Fuzzer:
@@ -37,9 +44,16 @@ class Fuzzer:
 
     def run(self):
         group = self.group.start()
-        self._run_faults()
+        try:
+            self._run_faults()
+        except _GrantRequiredError:
+            return Counter(required_grants=1)
         group.counters.update(terms=len(group.checker.leaders), commits=group.checker.commit_index)
-        group.counters["recoveries"] = len(group.leader.log.configuration.settings.recoveries)
+        recoveries = group.leader.log.configuration.settings.recoveries
+        group.counters["recoveries"] = len(recoveries)
+        group.counters["majority_elections"] = sum(
+            0 < len(recovery.electors) < self._min_voter_count for recovery in recoveries
+        )
         return group.counters
 
     def _run_faults(self):
@@ -70,8 +84,12 @@ class Fuzzer:
             if server.node is None:
                 server.start()
         for _ in range(5):
+            if group.leader is None:
+                self._confirm_intact_disks()  # A group of 3 needs that after a power cut.
             group.run_for(5.0)
             self._start_admitted_members()
+        if group.leader is None and self._lacks_intact_majority():
+            raise _GrantRequiredError
         group.run_until_repaired()
         self._promote_learners()
         group.run_until_repaired()
@@ -83,6 +101,27 @@ class Fuzzer:
         group.run_until(lambda: all(s.is_current and s.log.commit_index >= index for s in servers))
         if set_best_mode(group.leader.log.configuration).settings.lease_mode != LeaseMode.QUORUM:
             group.run_until(lambda: all(server.has_lease for server in servers))
+
+    def _list_intact_servers(self):
+        """Return the running servers whose operators could truthfully confirm their disks."""
+        faulty_names = {server.peer.name for server in self._faulty_servers}
+        return [server for server in self.group.running if server.peer.name not in faulty_names]
+
+    def _lacks_intact_majority(self):
+        """Unlike a real leader, the fuzzer gives slots to learners that have no copy yet."""
+        configuration = max(self.group.running, key=lambda s: s.log.last_position).log.configuration
+        names = {
+            server.peer.name for server in self._list_intact_servers() if server.log.last_index
+        }
+        return any(
+            2 * sum(configuration.get_member(each).peer.name in names for each in slot_ids)
+            <= len(slot_ids)
+            for slot_ids in rules.list_small_sets(configuration)
+        )
+
+    def _confirm_intact_disks(self):
+        for server in self._list_intact_servers():
+            server.confirm_disk()
 
     def _promote_learners(self):
         """Only voters hold the copies that a write needs."""
@@ -285,6 +324,8 @@ class RotatingFuzzer(Fuzzer):
         for _ in range(3):
             super()._run_faults()
             self._sync_all_members()
+            for server in group.running:  # A confirmation does not cover the next round's clones.
+                server.local.disk_confirmed_at = -math.inf
             # The fault model counts the faults since the oldest copy that is restored.
             member_ids = {member.id for member in group.leader.log.configuration.members}
             for server in list(group.servers.values()):
@@ -402,6 +443,64 @@ class BarrierFuzzer(Fuzzer):
                     server.propose(b"", is_deferrable=True)
 
 
+class ConfirmationFuzzer(Fuzzer):
+    """Majorities reboot or stall while the other members are down, cut off or still hold leases.
+
+    The recovery delay is short, so that no rule can rely on it.
+    """
+
+    def _create_group(self, seed):
+        self._has_old_disks = seed // 8 % 2  # Otherwise the faulty servers only lose their disks.
+        self._min_voter_count = max(self._min_voter_count, 3)
+        return Group(
+            self._min_voter_count,
+            seed % 3,
+            seed,
+            max_drift=MAX_CLOCK_DRIFT,
+            timing=Timing(recovery_delay=0.5),
+        )
+
+    def _list_intact_servers(self):
+        return super()._list_intact_servers() if self._has_old_disks else self.group.running
+
+    def _do_roll_back(self):
+        if self._has_old_disks:
+            super()._do_roll_back()
+
+    def _do_clone(self):
+        if self._has_old_disks:
+            super()._do_clone()
+
+    def _do_trust_disks(self):
+        for server in self._list_intact_servers():
+            server.trusts_disk = self._rng.random() < 0.8
+
+    def _do_stall(self):
+        for server in self._sample_running():
+            is_admitted = server.log.configuration.get_member(server.member_id)
+            is_continued = is_admitted or server.id_origin is IdOrigin.STALL
+            origin = IdOrigin.STALL if is_continued else IdOrigin.STALL_BEFORE_ADMISSION
+            server.start(has_watermark=False, id_origin=origin)
+
+    def _do_repair(self):
+        """The base class always takes this action, so every seed has outages too."""
+        super()._do_repair()
+        if self._rng.random() < 0.15:
+            self._begin_outage()
+
+    def _begin_outage(self):
+        group, rng = self.group, self._rng
+        absent = rng.sample(group.running, min(rng.randint(0, 2), len(group.running)))
+        group.heal_partitions()
+        group.isolate_members(*(server.id for server in absent))
+        for server in group.running:
+            if server not in absent and rng.random() < 0.8:
+                server.start(has_watermark=False)
+        if rng.random() < 0.7:
+            self._confirm_intact_disks()
+        group.run_for(rng.uniform(0, 8), lambda: group.leader and group.leader not in absent)
+
+
 def run_seeds(seeds, fuzzer_class=Fuzzer):
     counters = Counter()
     for seed in seeds:
@@ -414,5 +513,5 @@ def run_seeds(seeds, fuzzer_class=Fuzzer):
 
 
 if __name__ == "__main__":
-    for fuzzer_class in (Fuzzer, RotatingFuzzer, StreamFuzzer, ClockFuzzer, BarrierFuzzer):
+    for fuzzer_class in (Fuzzer, *Fuzzer.__subclasses__()):
         print(dict(run_seeds(range(int(sys.argv[1]), int(sys.argv[2]) + 1), fuzzer_class)))

@@ -25,6 +25,7 @@ from topicring.raft.core.node import Node
 from topicring.raft.core.state import (
     Configuration,
     HardState,
+    IdOrigin,
     SnapshotPoint,
     Tombstone,
     WatermarkEvidence,
@@ -54,6 +55,8 @@ class Server:
         self.peer = peer or group.locate_member(create_member(member_id, False)).peer
         self.tombstone = Tombstone()
         self.lost_position = (0, 0)
+        self.id_origin = IdOrigin.START
+        self.trusts_disk = False  # Applies from the next start on.
         self.watermark = WatermarkEvidence()  # Of a lost copy.
         self.rival = None  # The lineage of the fork that has stopped it.
         self.has_copy = True  # Without one, it only answers candidates, and is never down.
@@ -120,30 +123,37 @@ class Server:
         self._group.has_monotonic_faults = True
         self._clock_offset += duration * self.clock_rate
 
-    def start(self, has_watermark=True):
+    def start(self, has_watermark=True, id_origin=IdOrigin.START):
         if not self.has_copy:
             return
         image = self.images[-1]
         if not has_watermark:
             self._draw_id()
+            self.id_origin = id_origin
         log = EntryLog(image.base, image.entries)
         local = LocalState(
             self.member_id,
             image.hard_state,
             log,
-            TIMING,
+            self._group.timing,
             self._group.rng,
             lambda: self.wall_time,
             self.now,
             peer=self.peer,
             lost_position=self.lost_position,
             min_position=self.tombstone.min_position,
+            id_origin=self.id_origin,
         )
+        local.trusts_disk = self.trusts_disk
         self.node = Node(local, self.now)
         self._forks = ForkGuard(local)
         self._is_writing = self._is_downloading = False
         self._timer_time = math.inf
         self.advance()
+
+    def confirm_disk(self):
+        """As `topicring recover` does."""
+        self.local.disk_confirmed_at = self.now
 
     def crash(self):
         self.node = None
@@ -165,6 +175,7 @@ class Server:
             self.watermark = WatermarkEvidence(self.member_id, position)
         self.node, self.has_copy, self.tombstone = None, False, tombstone or Tombstone()
         self._draw_id()
+        self.id_origin = IdOrigin.START
 
     def start_empty(self, configuration):
         self.images.append(DiskImage(HardState(), SnapshotPoint(0, 0, configuration)))
@@ -355,9 +366,11 @@ class Group:
         get_institution=str,
         is_one_host=False,
         get_host="host{}".format,
+        timing=TIMING,
     ):
         """Fewer than VOTER_COUNT voters could not have leases on several hosts, so they get one."""
         self.is_one_host = is_one_host or voter_count < VOTER_COUNT
+        self.timing = timing
         self.get_institution = get_institution
         self._get_host = get_host
         self.has_monotonic_faults = False
@@ -414,6 +427,12 @@ class Group:
         self.run_until(lambda: self[1].is_leader and all(s.is_current for s in self.running))
         return self
 
+    def trust_disks(self):
+        """Let the present servers run with `--trust-disk` from their next start on."""
+        for server in self.servers.values():
+            server.trusts_disk = True
+        return self
+
     def add_learner(self, member_id, configuration):
         server = self.servers[member_id] = Server(
             self, member_id, SnapshotPoint(0, 0, configuration)
@@ -424,7 +443,7 @@ class Group:
     def add_clone(self, server, image):
         clone = Server(self, next(self.new_ids), image.base, server.peer)
         self.servers[clone.id] = clone
-        clone.images = [image]
+        clone.images, clone.trusts_disk = [image], server.trusts_disk
         clone.start()
         return clone
 

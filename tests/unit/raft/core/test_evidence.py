@@ -3,12 +3,16 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from topicring.model.ring import Member, PeerInfo
 from topicring.raft.core import rules
 from topicring.raft.core.progress import Progress
 from topicring.raft.core.state import (
     Configuration,
+    DiskTrust,
+    ElectorEvidence,
+    IdOrigin,
     Lineage,
     Recovery,
     Settings,
@@ -16,29 +20,60 @@ from topicring.raft.core.state import (
 )
 
 MEMBERS = tuple(Member(ord(name), PeerInfo(name, name, name, ""), True) for name in "abcde")
-INTACT, EMPTY = (False, WatermarkEvidence()), (True, WatermarkEvidence())
+INTACT = ElectorEvidence(False, WatermarkEvidence(), DiskTrust.UNCONFIRMED)
+CONFIRMED = INTACT._replace(disk_trust=DiskTrust.CONFIRMED)
+EMPTY = ElectorEvidence(True, WatermarkEvidence(), DiskTrust.DISPROVED)
+
+
+def add_watermark(evidence, name):
+    return evidence._replace(watermark=WatermarkEvidence(ord(name), (1, 5)))
 
 
 @pytest.mark.parametrize("is_vacant", [False, True])
 def test_watermark_of_a_vacant_slot_does_not_vouch(is_vacant):
     configuration = Configuration(1, MEMBERS[:3], Settings(vacant_ids=(ord("b"),) * is_vacant))
-    electors = {"a": INTACT, "b": (True, WatermarkEvidence(ord("b"), (1, 5))), "c": EMPTY}
+    electors = {"a": INTACT, "b": add_watermark(EMPTY, "b"), "c": EMPTY}
     assert rules.has_vouching_electors(configuration, (1, 5), electors) != is_vacant
 
 
-@pytest.mark.parametrize(
-    ("is_first_group", "last_index", "expected"),
-    [(True, 1, True), (True, 2, False), (False, 1, False)],
-)
-def test_one_copy_suffices_only_for_the_first_state_of_a_ring(is_first_group, last_index, expected):
-    configuration = Configuration(1, MEMBERS, Settings(is_first_group=is_first_group))
-    electors = {"a": INTACT} | dict.fromkeys("bcde", EMPTY)
-    assert rules.has_vouching_electors(configuration, (1, last_index), electors) == expected
+@pytest.mark.parametrize("last_index", [1, 2])
+def test_one_copy_does_not_suffice_even_for_the_first_state_of_a_ring(last_index):
+    configuration = Configuration(1, MEMBERS, Settings(is_first_group=True))
+    electors = {"a": CONFIRMED} | dict.fromkeys("bcde", EMPTY)
+    assert not rules.can_win_recovery_election(configuration, (1, last_index), electors)
 
 
 def test_watermarks_do_not_replace_three_lost_copies():
-    electors = {name: (name > "b", WatermarkEvidence(ord(name), (1, 5))) for name in "abcde"}
+    electors = {name: add_watermark(EMPTY if name > "b" else INTACT, name) for name in "abcde"}
     assert not rules.has_vouching_electors(Configuration(1, MEMBERS), (1, 5), electors)
+
+
+@pytest.mark.parametrize(("old_names", "expected"), [("abc", False), ("abce", True)])
+def test_automatic_election_needs_four_slots_in_each_set(old_names, expected):
+    members = (*MEMBERS[:4], replace(MEMBERS[4], is_voter=False))
+    configuration = Configuration(1, members, Settings(tuple(map(ord, old_names))))
+    electors = dict.fromkeys("abcde", INTACT)
+    assert rules.can_win_recovery_election(configuration, (1, 5), electors) == expected
+
+
+@pytest.mark.parametrize(("names", "expected"), [("bcd", True), ("abc", False), ("cde", False)])
+def test_confirmed_election_needs_a_majority_of_each_set(names, expected):
+    members = (*MEMBERS[:4], replace(MEMBERS[4], is_voter=False))
+    configuration = Configuration(1, members, Settings(tuple(map(ord, "bcde"))))
+    electors = dict.fromkeys(names, CONFIRMED)
+    assert rules.can_win_recovery_election(configuration, (1, 5), electors) == expected
+
+
+@pytest.mark.parametrize("is_vacant", [False, True])
+def test_id_of_a_slot_needs_no_confirmation_unless_the_slot_is_vacant(is_vacant):
+    configuration = Configuration(1, MEMBERS[:3], Settings(vacant_ids=(ord("b"),) * is_vacant))
+    electors = {"a": CONFIRMED, "b": add_watermark(INTACT, "b")}
+    assert rules.can_win_recovery_election(configuration, (1, 5), electors) != is_vacant
+
+
+@pytest.mark.parametrize("origin", [IdOrigin.STALL, IdOrigin.STALL_BEFORE_ADMISSION])
+def test_trust_disk_does_not_confirm_the_id_after_a_stall(origin):
+    assert rules.get_standing_trust(origin, trusts_disk=True) is DiskTrust.CONTINUED
 
 
 @pytest.mark.parametrize(

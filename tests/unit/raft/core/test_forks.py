@@ -5,7 +5,6 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from tests.open_bugs import mark_open_bug
 from tests.unit.raft.core.group import DiskImage, Group, create_member
 from tests.unit.raft.core.test_recovery import reboot_members
 
@@ -13,8 +12,11 @@ FOUNDER_IDS, LATER_IDS = (1, 2, 3), (4, 5)
 
 
 def start_group(is_cold_backup, seed=0):
-    """Return the group and a backup of its founders. After a cold one, they recover."""
-    group = Group(3, seed=seed).start()
+    """Return the group and a backup of its founders. After a cold one, they recover.
+
+    The founders run with `--trust-disk`, so that each restore makes that statement false.
+    """
+    group = Group(3, seed=seed).trust_disks().start()
     group.checker.is_enabled = False
     commit_and_sync(group, b"shared")
     images = take_backup(group)
@@ -165,19 +167,34 @@ def test_random_fork_keeps_the_writes_of_the_earlier_side(seed):
     assert count_copies(group, growing_side) >= 2
 
 
-@mark_open_bug("old disks after a reboot look exactly like a power cut")
 def test_old_disks_of_rebooted_founders_form_no_second_group():
     group, images = start_group(is_cold_backup=True)
     add_voters(group)
     commit_and_sync(group, b"newest")
     group.isolate_members(*FOUNDER_IDS)
     for member_id, image in images.items():
+        group[member_id].trusts_disk = False
         group[member_id].restart_with_image(image)
     is_forked = group.run_for(30, lambda: any(group[each].is_leader for each in FOUNDER_IDS))
-    assert not is_forked, "open bug"
+    assert not is_forked
 
 
-@mark_open_bug("empty disks without watermarks look like founders that never stored the ring")
+@pytest.mark.parametrize("restored_ids", [(1, 2), (2, 3)])
+def test_majority_of_falsely_confirmed_founders_gives_way_by_itself(restored_ids):
+    group, images = start_group(is_cold_backup=False)
+    add_voters(group)
+    commit_and_sync(group, b"newest")
+    group.isolate_members(*restored_ids)
+    for member_id in restored_ids:
+        group[member_id].restart_with_image(images[member_id])
+    group.run_until(lambda: any(group[member_id].is_leader for member_id in restored_ids), 30)
+    heal_partition(group)
+    assert not has_rivals(group)
+    group.run_until_repaired()
+    assert count_copies(group, b"newest") >= 3
+    assert not group.leader.log.configuration.settings.recoveries
+
+
 def test_founder_with_the_first_state_forms_no_second_group_with_empty_disks():
     group = Group(3)
     [image] = group[1].images
@@ -192,4 +209,4 @@ def test_founder_with_the_first_state_forms_no_second_group_with_empty_disks():
     group[1].restart_with_image(DiskImage(image.hard_state, base))
     for member_id in FOUNDER_IDS[1:]:
         group[member_id].lose_copy()
-    assert not group.run_for(30, lambda: group[1].is_leader), "open bug"
+    assert not group.run_for(30, lambda: group[1].is_leader)

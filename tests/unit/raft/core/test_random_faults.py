@@ -3,6 +3,7 @@ import pytest
 from tests.unit.raft.core.fuzzer import (
     BarrierFuzzer,
     ClockFuzzer,
+    ConfirmationFuzzer,
     RotatingFuzzer,
     StreamFuzzer,
     run_seeds,
@@ -22,11 +23,17 @@ def test_group_is_safe_under_random_faults_and_live_afterwards(first_seed):
         "recoveries",
     )
     assert min(counters[name] for name in names) > 20
+    assert not counters["required_grants"]
 
 
 def test_disks_of_different_members_may_fail_one_repair_after_another():
     counters = run_seeds(range(8), RotatingFuzzer)
     assert min(counters[name] for name in ("rollbacks", "clones", "lost_disks")) > 5
+
+
+def test_truthfully_confirmed_majorities_lose_no_committed_entry():
+    counters = run_seeds(range(32), ConfirmationFuzzer)
+    assert min(counters[name] for name in ("majority_elections", "lost_disks", "rollbacks")) > 20
 
 
 def test_deferrable_entries_commit_no_write_on_two_disks():

@@ -5,12 +5,19 @@ from msgspec.structs import replace
 
 from tests.unit.raft.core.group import TIMING, Group
 from tests.unit.raft.core.test_membership import replace_voter
-from topicring.raft.core.state import Configuration, Tombstone
+from topicring.raft.core.local import CONFIRMATION_LIFETIME
+from topicring.raft.core.state import Configuration, IdOrigin, Tombstone
+from topicring.raft.core.timing import Timing
 
 
 def reboot_members(group, *member_ids):
     for member_id in member_ids:
         group[member_id].start(has_watermark=False)
+
+
+def confirm_disks(group, *member_ids):
+    for member_id in member_ids:
+        group[member_id].confirm_disk()
 
 
 def has_leader(group):
@@ -60,7 +67,7 @@ def test_clone_has_no_share_in_the_lease_of_the_original():
     assert not clone.has_lease
 
 
-@pytest.mark.parametrize(("voter_count", "rebooted_ids"), [(5, range(1, 7)), (3, (2, 3))])
+@pytest.mark.parametrize(("voter_count", "rebooted_ids"), [(5, range(1, 7)), (4, (2, 3))])
 def test_all_peers_elect_a_leader_after_a_majority_reboots(voter_count, rebooted_ids):
     group = Group(voter_count, 1).start()
     images = write_without(group)
@@ -71,7 +78,7 @@ def test_all_peers_elect_a_leader_after_a_majority_reboots(voter_count, rebooted
     assert len(group.leader.log.configuration.settings.recoveries) == 1
 
 
-@pytest.mark.parametrize(("voter_count", "lost_ids"), [(5, (1, 2)), (4, (1, 2)), (3, (1,))])
+@pytest.mark.parametrize(("voter_count", "lost_ids"), [(5, (1, 2)), (4, (1, 2))])
 def test_power_cut_with_two_lost_disks_loses_nothing(voter_count, lost_ids):
     group = Group(voter_count).start()
     write_without(group, *range(4, voter_count + 1))
@@ -82,20 +89,129 @@ def test_power_cut_with_two_lost_disks_loses_nothing(voter_count, lost_ids):
     group.commit_write()
 
 
+def test_group_of_three_waits_for_a_confirmation_of_its_two_intact_disks():
+    group = Group(3).start()
+    write_without(group)
+    reboot_members(group, *group.servers)
+    group[1].lose_copy()
+    assert not group.run_for(60, lambda: has_leader(group))
+    confirm_disks(group, 2, 3)
+    group.run_until_repaired()
+    group.commit_write()
+
+
 @pytest.mark.parametrize("watermark_ids", [(), (1,), (1, 2)])
-def test_two_lost_disks_of_three_need_a_watermark_that_vouches_for_the_third(watermark_ids):
+def test_one_disk_of_three_elects_nobody_even_if_it_is_confirmed(watermark_ids):
     group = Group(3).start()
     write_without(group)
     for member_id in (1, 2):
         group[member_id].lose_copy(has_watermark=member_id in watermark_ids)
-    assert group.run_for(30, lambda: has_leader(group)) == bool(watermark_ids)
-    if watermark_ids:
-        group.run_until_repaired()
-        group.commit_write()
+    confirm_disks(group, 3)
+    assert not group.run_for(30, lambda: has_leader(group))
+    assert group[3].local.lacked_evidence_at > group[3].now - 5
+
+
+@pytest.mark.parametrize("is_absent_rebooted", [False, True])
+@pytest.mark.parametrize("voter_count", [3, 4, 5])
+def test_confirmed_majority_keeps_the_write_that_only_one_of_it_has(
+    voter_count, is_absent_rebooted
+):
+    group = Group(voter_count).start()
+    write_without(group, *range(4, voter_count + 1))
+    present_ids = range(voter_count - voter_count // 2, voter_count + 1)
+    absent_ids = range(1, present_ids[0])
+    for member_id in absent_ids:
+        group[member_id].crash()
+    reboot_members(group, *present_ids)
+    assert not group.run_for(30, lambda: has_leader(group))
+    confirm_disks(group, *present_ids)
+    group.run_until(lambda: group.leader)
+    assert not group.leader.log.configuration.settings.vacant_ids
+    for member_id in absent_ids:
+        group[member_id].start(has_watermark=not is_absent_rebooted)
+    group.run_until_repaired()
+    group.commit_write()
+
+
+def test_confirmed_minority_elects_nobody():
+    group = Group().start()
+    images = write_without(group, 4, 5)
+    group[1].crash()
+    group[2].crash()
+    group[3].restart_with_image(images[3])
+    reboot_members(group, 4, 5)
+    confirm_disks(group, 4, 5)
+    assert not group.run_for(30, lambda: has_leader(group))
+
+
+def test_confirmation_does_not_cover_a_disk_that_its_watermark_shows_to_be_old():
+    group = Group(3).trust_disks().start()
+    images = write_without(group)
+    group[1].crash()
+    group[2].lost_position = group[2].log.last_position
+    group[2].restart_with_image(images[2])
+    confirm_disks(group, 2, 3)
+    assert not group.run_for(30, lambda: has_leader(group))
+
+
+def test_confirmation_expires():
+    group = Group(3).start()
+    write_without(group)
+    group[1].crash()
+    group[2].crash()
+    reboot_members(group, 3)
+    confirm_disks(group, 3)
+    group.run_for(CONFIRMATION_LIFETIME)
+    group[2].start()
+    assert not group.run_for(30, lambda: has_leader(group))
+
+
+def test_trusted_majority_waits_for_the_lease_of_an_absent_member():
+    group = Group(timing=Timing(recovery_delay=0.0)).trust_disks().start()
+    group.run_for(1)
+    group.isolate_members(4, 5)
+    reboot_members(group, 1, 2, 3)
+    group.run_until(lambda: has_leader(group))
+    assert group[5].has_lease
+    group.run_until(lambda: group.leader)
+    assert not group[5].has_lease
+
+
+def test_trusted_voters_that_all_return_get_their_slots_in_one_election():
+    group = Group(3).trust_disks().start()
+    write_without(group)
+    group[3].sync_delay = 0.2
+    reboot_members(group, 1, 2, 3)
+    group.run_until(lambda: group.leader)
+    assert set(group.leader.local.get_voter_ids()) == {each.member_id for each in group.running}
+
+
+@pytest.mark.parametrize("origin", [IdOrigin.STALL, IdOrigin.LEGACY_WATERMARK])
+def test_ids_that_were_lost_without_a_reboot_keep_the_election_among_all_slots(origin):
+    group = Group(3).start()
+    write_without(group)
+    group[1].crash()
+    for member_id in (2, 3):
+        group[member_id].start(has_watermark=False, id_origin=origin)
+    assert not group.run_for(30, lambda: has_leader(group))
+    reboot_members(group, 1)
+    group.run_until_repaired()
+
+
+def test_trust_disk_does_not_vouch_for_a_memory_snapshot():
+    group = Group().trust_disks().start()
+    images = write_without(group, 4, 5)
+    group[1].crash()
+    group[2].crash()
+    group[3].images.append(images[3])
+    group[3].start(has_watermark=False, id_origin=IdOrigin.STALL)
+    group[4].start()
+    group[5].start()
+    assert not group.run_for(30, lambda: has_leader(group))
 
 
 def test_no_recovery_from_a_log_that_ends_before_a_range_record():
-    group = Group(3).start()
+    group = Group(3).trust_disks().start()
     images = write_without(group)
     published_index = group[1].log.last_index
     for member_id, image in images.items():
@@ -176,7 +292,7 @@ def test_recovery_entry_vacates_the_slots_of_ids_that_did_not_vote():
 
 
 def test_small_group_waits_for_a_newer_log_before_it_recovers():
-    group = Group(3).start()
+    group = Group(3).trust_disks().start()
     group.run_for(0.1)
     for server in group.running:
         server.peer = replace(server.peer, boot_id="next boot")
@@ -185,22 +301,25 @@ def test_small_group_waits_for_a_newer_log_before_it_recovers():
 
 
 def test_removed_voter_does_not_elect_an_old_disk():
-    group = Group(3, 1).start()
+    """Voter 2 is old, 3 missed the changes, and 1 and 4 have been removed."""
+    group = Group(4, 2).start()
     group[3].crash()
     old_image = group[2].images[-1]
     group[1].transfer_leadership(2)
     group.run_until(lambda: group[2].is_leader)
-    replace_voter(group[2], 1, 4)
-    group.run_for(1)
-    group[1].lose_copy(Tombstone(group[2].log.last_position))
-    group[4].crash()
+    for removed_id, promoted_id in [(1, 5), (4, 6)]:
+        replace_voter(group[2], removed_id, promoted_id)
+        group.run_for(5)
+        group[removed_id].lose_copy(Tombstone(group[2].log.last_position))
+    group[5].crash()
+    group[6].crash()
     group[2].restart_with_image(old_image)
     group[3].start()
     assert not group.run_for(30, lambda: has_leader(group))
 
 
 def test_group_outlives_a_fork_from_the_old_disks_of_its_founders():
-    group = Group(3, 2).start()
+    group = Group(3, 2).trust_disks().start()
     images = write_without(group)
     for promoted_id in (4, 5):
         members = group[1].log.configuration.members
@@ -240,6 +359,7 @@ def test_member_gives_up_an_applied_entry_that_two_lost_disks_took_with_them():
     group.run_until(lambda: group[4].log.commit_index == group.leader.log.last_index)
     group.checker.is_enabled = False
     group[2].restart_with_image(old_image)
+    group[2].confirm_disk()
     group[3].lose_copy()
     group.isolate_members(4)
     group.blocked_links -= {(1, 2), (2, 1), (1, 3), (3, 1)}

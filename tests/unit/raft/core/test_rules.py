@@ -13,6 +13,7 @@ from tests.unit.raft.core import test_membership as membership
 from tests.unit.raft.core import test_recovery as recovery
 from topicring.raft.core import rules
 from topicring.raft.core.errors import InvariantError, StateRollbackError
+from topicring.raft.core.state import DiskTrust
 
 
 def allow_all(*_):
@@ -48,9 +49,18 @@ MUTATIONS = {
         lambda *_: False,
         recovery.test_no_recovery_after_three_lost_disks_have_begun_to_copy,
     ),
-    "needs_recovery_delay": (
+    "list_small_sets": (
+        lambda _: [],
+        forks.test_old_disks_of_rebooted_founders_form_no_second_group,
+    ),
+    "has_trusted_majority": (allow_all, recovery.test_confirmed_minority_elects_nobody),
+    "get_standing_trust": (
+        lambda _, trusts_disk: DiskTrust.CONFIRMED if trusts_disk else DiskTrust.UNCONFIRMED,
+        recovery.test_trust_disk_does_not_vouch_for_a_memory_snapshot,
+    ),
+    "is_disk_disproved": (
         lambda *_: False,
-        recovery.test_small_group_waits_for_a_newer_log_before_it_recovers,
+        recovery.test_confirmation_does_not_cover_a_disk_that_its_watermark_shows_to_be_old,
     ),
     "is_past_tombstone": (allow_all, recovery.test_removed_voter_does_not_elect_an_old_disk),
     "get_vacated_ids": (

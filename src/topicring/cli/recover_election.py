@@ -1,0 +1,61 @@
+"""The part of `recover` that needs no grant: an election among a majority of intact disks."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import click
+import msgspec
+
+from topicring.cli.interruption import report_interruption
+from topicring.cli.terminal import check_standard_stream, print_json, print_line
+from topicring.model.election import ElectionPlan
+from topicring.model.ring import COPY_COUNT
+from topicring.server.control import send_command
+
+
+def run_recovery_election(
+    data_directory: Path, *, is_dry_run: bool, is_confirmed: bool, as_json: bool, timeout: float
+) -> bool:
+    """Let the group of the peer on `data_directory` elect a leader, if a confirmation suffices.
+
+    Return False, and print nothing, if the group has a leader, needs no operator or needs a grant.
+    """
+    reply = send_command(data_directory, "plan-election", timeout)
+    if reply is None:
+        return False
+    plan = msgspec.convert(reply, ElectionPlan)
+    if not as_json:
+        for line in _describe_plan(plan):
+            print_line(line)
+    if not is_dry_run:
+        if not is_confirmed:
+            check_standard_stream(0)
+            click.confirm("Is that so? Elect a leader", abort=True)
+        with report_interruption("The election continues. `topicring status` shows the result."):
+            send_command(data_directory, "run-election", timeout, plan_id=plan.plan_id)
+    if as_json:
+        print_json({"election": reply, "takeovers": [], "is_executed": not is_dry_run})
+    elif is_dry_run:
+        print_line("Dry run: nothing was changed.")
+    else:
+        print_line("Recovered. The group has a leader, and keeps every acknowledged write.")
+        if len(plan.electors) < COPY_COUNT:
+            print_line(f"It accepts writes once {COPY_COUNT} of its members run.")
+        print_line("`topicring status` lists any other range that still has no leader.")
+    return True
+
+
+def _describe_plan(plan: ElectionPlan) -> Iterator[str]:
+    voter_count = len(plan.electors) + len(plan.missing_voters)
+    yield (
+        f"This peer's group has no leader. {len(plan.electors)} of its {voter_count} voters have "
+        "their copies, and can elect one."
+    )
+    yield f"Voters with copies: {', '.join(plan.electors)}"
+    yield f"Missing voters: {', '.join(plan.missing_voters) or 'none'}"
+    yield ""
+    yield "Nothing is lost, provided that:"
+    yield "  No voter with a copy was restored from a backup or a snapshot, or cloned."
+    if plan.may_have_missed_recovery:
+        yield "  The administrator granted no recovery of this range while these voters were down."
+    yield ""
