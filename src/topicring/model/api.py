@@ -26,11 +26,6 @@ MAX_BODY_BYTES = 32 << 20
 # For the JSON text of one query, descriptor or batch item: over 10 times the largest valid one.
 MAX_ITEM_BYTES = 256 << 10
 
-# An HTTP proxy must rewrite `Connection`. A write that arrives with this value, and with no other
-# sign of a proxy, has no other copy. The peer confirms that with the header.
-DIRECT_CONNECTION = "keep-alive, topicring-direct"
-DIRECT_HEADER = "Topicring-Direct"
-
 DEFAULT_READ_TIMEOUT = 2.0
 DEFAULT_WRITE_TIMEOUT = 15.0
 MAX_TIMEOUT = 300.0

@@ -95,7 +95,7 @@ def register_rows(
 
 
 def _is_quota_refusal(error: BulkWriteError) -> bool:
-    """Also if it is unproven, as with peers of release 0.4.0: a retry first cancels such rows."""
+    """Also if it is unproven, as behind a proxy: a retry first cancels such rows."""
     refusals = error.refused | {row: each.__cause__ for row, each in error.unknown.items()}
     rows = min(refusals), *error.unknown
     return all(isinstance(refusals[row], QuotaExceededError) for row in rows)
