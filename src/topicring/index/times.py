@@ -22,19 +22,19 @@ def convert_to_time_key(key: Bytes, stop: int, is_rfc_3339: bool) -> int:
     """
     if stop < _YEAR_END or key[0] != STRING_TAG:
         return 0
-    end, part_count = _YEAR_END, 0
+    zero = stop - stop  # A literal compiles callees again.
+    end, part_count = zero + _YEAR_END, zero
+    year = 100 * _read_pair(key, end - 4, stop) + _read_pair(key, end - 2, stop)
     while part_count < len(_SEPARATORS) and _has_part(key, end, stop, part_count):
         end, part_count = end + 3, part_count + 1
-    year = 100 * _read_pair(key, 1, end) + _read_pair(key, 3, end)
-    month = _read_pair(key, 6, end) if part_count > 0 else 1
-    day = _read_pair(key, 9, end) if part_count > 1 else 1
-    hour = _read_pair(key, 12, end) if part_count > 2 else 0
-    minute = _read_pair(key, 15, end) if part_count > 3 else 0
-    second = _read_pair(key, 18, end) if part_count > 4 else 0
+    month = _read_pair(key, zero + 6, stop) if part_count > 0 else zero + 1
+    day = _read_pair(key, zero + 9, stop) if part_count > 1 else 1
+    hour = _read_pair(key, zero + 12, stop) if part_count > 2 else 0
+    minute = _read_pair(key, zero + 15, stop) if part_count > 3 else 0
+    second = _read_pair(key, zero + 18, stop) if part_count > 4 else 0
     if year > 9999 or (not part_count and end < stop) or not 1 <= month <= 12:
         return 0
-    month_start = _count_days(year, month)
-    day_count = month_start + day
+    day_count = _count_days(year, month) + day
     if day < 1 or day_count > _count_days(year, month + 1) or hour > 23 or minute > 59:
         return 0
     fraction_start = end + 1
