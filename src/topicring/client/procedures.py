@@ -15,9 +15,9 @@ from topicring.client.encoding import (
 )
 from topicring.client.retry import Call, RunningWrite, Session
 from topicring.client.settlement import Item, send_attempts, settle_items, track_write
-from topicring.model import api, error_texts
+from topicring.model import api
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
-from topicring.model.errors import InvalidRequestError, TopicringError
+from topicring.model.errors import TopicringError
 
 T = TypeVar("T")
 
@@ -92,25 +92,11 @@ def get_page(
     parameters = {"limit": limit, "cursor": cursor, "publisher": publisher, "source": source}
     if key_range is not None:
         parameters |= {"start": key_range.start, "end": key_range.end}
+    if is_durable:
+        parameters["durable"] = "true"
     query = urlencode({name: value for name, value in parameters.items() if value is not None})
     call = Call(session, timeout, is_bulk=True)
-    target = f"/v1/descriptors?{query}"
-    if is_durable:
-        try:
-            return (
-                yield from call.send_request("GET", f"{target}&durable=true", None, EncodedPage)
-            )
-        except InvalidRequestError as error:
-            # A peer of release 0.4.0 lacks it.
-            if f"{error_texts.UNKNOWN_PARAMETER}'durable'" not in str(error):
-                raise
-            ring = yield from call.send_request("GET", "/v1/ring", None, api.Ring)
-            if not is_readable_data_durable(ring):
-                raise InvalidRequestError(
-                    "a peer of release 0.4.0 cannot confirm that a listing is on 3 disks unless "
-                    f"every range has {_DURABLE_VOTER_COUNT} voters; upgrade the peers"
-                ) from error
-    return (yield from call.send_request("GET", target, None, EncodedPage))
+    return (yield from call.send_request("GET", f"/v1/descriptors?{query}", None, EncodedPage))
 
 
 def is_readable_data_durable(ring: api.Ring) -> bool:

@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from tests.unit.client.test_commands import run_command
-from topicring import ForbiddenError, InvalidRequestError, OutcomeUnknownError, RequestExpiredError
+from topicring import ForbiddenError, OutcomeUnknownError, RequestExpiredError
 from topicring.client import procedures
 
 __all__ = ["run_command"]
@@ -34,18 +34,18 @@ def test_no_write_is_skipped_for_state_on_two_disks(run_command, server, tmp_pat
     assert result.exit_code == 1 and "not on 3 disks" in result.stderr
 
 
-def test_small_ring_of_an_older_release_takes_an_import_but_no_sync(
+def test_small_ring_without_3_disks_takes_an_import_but_no_sync(
     run_command, server, tmp_path, monkeypatch
 ):
     monkeypatch.setattr(procedures, "_DURABLE_VOTER_COUNT", 6)  # The fake ring has 5 voters.
     rows = [json.dumps({"source": str(row), "vector": [1, 2, 3]}) + "\n" for row in range(99)]
     (path := tmp_path / "catalog.jsonl").write_text("".join(rows))
-    server.coordinator.durability_error = InvalidRequestError("unknown query parameter 'durable'")
+    server.coordinator.durability_error = ForbiddenError("not on 3 disks")  # It is not retried.
     for request_count in (1, 2):  # The repeat skips no write.
         assert run_command("import", str(path)).exit_code == 0
         assert len(server.coordinator.request_ids) == request_count
     result = run_command("sync", str(path))
-    assert result.exit_code == 1 and "upgrade the peers" in result.stderr
+    assert result.exit_code == 1 and "not on 3 disks" in result.stderr
 
 
 def test_repeated_option_is_refused(run_command, server):
