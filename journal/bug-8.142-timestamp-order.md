@@ -1,4 +1,4 @@
-# 8.142: UTC timestamps did not order within a second (open on peers of 0.4.0)
+# 8.142: UTC timestamps did not order within a second
 
 - **Found by** a model testing the clients. For pandas values, a regression of 8.7; 0.4.0 has it for `datetime` and Parquet values.
 - **Symptom.** Of 8 rows 250 ms apart, `gte` the first returned 5, and `lt` the first returned 3.
@@ -19,3 +19,4 @@
 - **Tests.** `test_stored_forms.py` and `test_utc_bounds.py` in `tests/unit/client`.
 - **A second model tried** 32,544 pairs of a stored value and a filter, with both releases' clients and `import`. It found 8.176 and [8.177](bug-8.177-datetime64-filter-misses-old-rows.md). Before the second fix, 4,126 were wrong, against 4,772 with 0.4.0, and none that 0.4.0 got right.
 - **A third model tried** the second fix with paging, batches, `distinct`, the filter limits and the portal's generated types. An upgraded peer answered 50 of 50 random filters exactly, half of them with replicas of 0.4.0. Peers of 0.4.0 refused none, and answered 11 of 50 exactly.
+- **Closed in 0.6.** Replicas [compare instants](time-bounds.md), and the clients no longer fall back to text.
