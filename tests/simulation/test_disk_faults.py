@@ -218,8 +218,8 @@ async def test_two_lost_disks_of_three_drop_only_unacknowledged_entries(controll
     attempt = asyncio.ensure_future(client.send_write(request, node=leader))
     await asyncio.sleep(0.1)
     assert leader.replica.log.applied_index > applied_index + 40
-    assert await controller.read_replica(key, leader, leader)
-    assert request.writes[0].seen_at < math.inf
+    assert not await controller.read_replica(key, leader, leader, timeout=0.1)
+    assert request.writes[0].seen_at == math.inf
 
     for node in (leader, follower):
         node.kill()

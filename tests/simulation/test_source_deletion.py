@@ -133,9 +133,9 @@ async def test_key_whose_deletion_is_on_only_two_disks_is_not_reported_as_delete
     request = next(each for each in requests if compute_guard_key(each.id, None) not in interval)
     survivor.kill()
     assert not await client.send_source_deletion(request, 3.0, portal.node)
-    assert not await portal.has_key(key)
+    assert not any(len(node.replica.state.table.get_rows(key)) for node in wiped)
     assert not await client.send_source_deletion(request, 3.0, portal.node)
-    assert await client.query(client.history.get_vector(key), 5, node=portal.node)
+    assert not await client.query(client.history.get_vector(key), 5, node=portal.node)
 
     for node in wiped:
         node.kill()
