@@ -47,10 +47,12 @@ _ADVICE = {
     ),
     rf"^\w+\.[^=]+(\W|__){_OPERATOR_WORDS}\W?=|={_OPERATOR_WORDS}[:.(\s]|=\{{": _RANGE_ADVICE,
     r"=[\d.-]+(\.\.|\sto\s|\s-\s|\u2013)|=\d{4}[-:]\d{4}$|=\d+\+$": _RANGE_ADVICE,
-    r"=.*([,;|]|\s(?-i:OR|AND)\s)|=[\[(]|=\S+\s(or|and)\s\S+$|\[\d*\]=": _IN_ADVICE,
-    r"=.*(\*|\D%$)|=%|=/.*/$": 'there are no wildcards, but there is {"KEY": {"prefix": "a"}}',
+    r"=.*([,;|]|\s(?-i:OR|AND|NOT)\s)|=[\[(]|=\S+\s(or|and)\s\S+$": _IN_ADVICE,
+    r"^publisher=.*\s|^[^=]*\[\d*\]=": _IN_ADVICE,
+    r"^metadata\.(\.|metadata\.)|^[^=]*[-+?.]=": "write metadata.NAME=VALUE",
+    r"=.*(\*|\D%$)|=\S+\?$|=%|=/.*/$": 'there are no wildcards; write {"KEY": {"prefix": "a"}}',
     r"=(null|none|nan)$": "a null or a missing field matches only not_in",
-    r"=(\+[\d.]+|-?\.\d+|-?\d+\.|[$\u20ac\u00a3][\d.]+)$": f"write {NUMBER_FORMAT}",
+    r"=(\+[\d.]+|-?\.\d+|-?\d+\.)$": f"write {NUMBER_FORMAT}",
     rf"=.*[{_QUOTES}]$": "leave out the quotation mark",
 }
 
@@ -112,7 +114,14 @@ def _find_advice(text: str) -> str | None:
     if expected_format := find_expected_format(value):
         return f"write {expected_format}"
     advice = (each for pattern, each in _ADVICE.items() if re.search(pattern, text[:1000], re.I))
-    return next((each.replace('"KEY"', json.dumps(key)) for each in advice), None)
+    return next((_insert_key(each, key) for each in advice), None)
+
+
+def _insert_key(advice: str, key: str) -> str:
+    """Put `key` into the JSON example of `advice`, and quote that for a shell."""
+    return re.sub(
+        r"\{.*\}", lambda text: shlex.quote(text[0].replace('"KEY"', json.dumps(key))), advice
+    )
 
 
 def _suggest_form(text: str) -> str:
@@ -122,11 +131,10 @@ def _suggest_form(text: str) -> str:
     key = name.lower()
     if key not in ("publisher", "source"):
         key = "metadata." + re.sub(rf"(?i)^metadata\.[{_PADDING}{_QUOTES}]*", "", name)
-    if not _EQUALITY_PATTERN.fullmatch(equality := f"{key}={value}"):
+    equality = f"{key}={value}"
+    if not _EQUALITY_PATTERN.fullmatch(equality) or key.lower().startswith("metadata.metadata"):
         example = _format_filter("metadata.year", {"gte": 2015})
-        return (
-            f"it must be publisher=VALUE, source=VALUE, metadata.NAME=VALUE, or JSON as {example}"
-        )
+        return f"it must be publisher=VALUE, source=VALUE, metadata.NAME=VALUE, or JSON: {example}"
     if not parse_time(value) and (advice := _find_advice(equality)):
         return f"it must be KEY=VALUE or JSON; {advice}"
     if (operator := _JSON_OPERATORS.get(sign.replace(" ", ""))) is None:

@@ -5,7 +5,9 @@ import re
 from topicring.model.times import parse_time
 
 DATE_FORMAT = "a date as 2020-06-01 and a time as 2020-06-01T12:00:00Z"
-NUMBER_FORMAT = "a number as 10000.5, with a decimal point and without thousands separators"
+NUMBER_FORMAT = (
+    "a number as 10000.5, with a decimal point and without thousands separators or a unit"
+)
 
 _MAX_LENGTH = 64  # Longer text is neither, and would make the patterns slow.
 _DAY, _WORD = r"\d\d?(st|nd|rd|th|er|\.)?", r"[^\W\d]{3,}\.?"
@@ -26,7 +28,7 @@ _DATE_PATTERN = re.compile(
 _NUMBER_PATTERN = re.compile(
     r"""[-+\u2212\u2013]? ( \d+,\d+ | \d{1,3} ([\s,'\u2019_]\d{2,3})* [\s,'\u2019_]\d{3} ([.,]\d+)?
                           | \d{1,3} (\.\d{3})+ (\.\d{3}|,\d+) )
-        | [\u2212\u2013] [\d.]+""",
+        | [\u2212\u2013$\u20ac\u00a3] [\d.]+ | [\d.]+ \ ? ([%\u20ac] | k | [kKMGT]i?B)""",
     re.VERBOSE,
 )
 

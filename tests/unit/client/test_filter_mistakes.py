@@ -85,11 +85,11 @@ def test_refusal_suggests_a_filter_that_finds_the_row(rows, text):
         ('"in"', ["x=CC0,MIT", "x=CC0|MIT", "x=CC0 OR MIT", "x=CC0 or MIT", "x=[CC0]", "x[0]=CC0"]),
         ('"gte"', ["n=2010..2020", "n=2010-2020", "n=gte:2015", "n[gte]=2015", "n__gte=2015"]),
         ('"gte"', ["n.gte=2015", "n=2015+", 'n={"gte": 2015}', "x=not MIT", "n gte 2015", "x"]),
-        ("no wildcards", ["x=CC*", "x=*", "x=CC%", "x=/CC/"]),
+        ("no wildcards", ["x=CC*", "x=*", "x=CC%", "x=/CC/", "x=CC?"]),
         ("decimal point", ["n=2,015", "n=2 015", "n=-1,5", "n=+2015", "n=.5", "n>=10 000"]),
         ("2020-06-01", ["at=01/03/2026", "at=1.3.2026", "at=2026-3-1", "at>=March 1, 2026"]),
         ("not_in", ["x=null"]),
-        ("NAME=VALUE", ["x=", "=CC0"]),
+        ("NAME=VALUE", ["x=", "=CC0", "metadata.x=CC0", "n+=1"]),
     ],
 )
 def test_value_that_is_another_condition_is_refused_with_advice(rows, advice, texts):
@@ -122,7 +122,7 @@ def test_plain_and_stored_values_are_not_refused(rows):
         "0.5",
         "007",
         "O'Neil",
-        "5%",
+        "5a",
     ):
         assert run_query(f"metadata.x={value}") == []
     for text in ("source=https://a.test/?id=1&page=2", "metadata.is open=false", "metadata.in=a"):
@@ -133,6 +133,7 @@ DATES = ["2020/06/01", "06/01/2020", "6/1/20", "1.6.2020", "1. 6. 2020", "2020-6
 DATES += ["2021-02-29", "2020-06-01T25:00", "2020-06-01 9:30", "2020-06-01 ", "2020-6", "06/2020"]
 DATES += ["June 1, 2020", "Jun 2020", "1 juin 2020", "01-Jun-2020", "2020年6月1日"]
 NUMBERS = ["10 000", "10\u202f000", "10,000", "1,5", "1.000,5", "1.000.000", "10'000", "\u22125"]
+NUMBERS += ["$5", "10k", "2.5 MB", "50%"]
 
 
 @pytest.mark.parametrize("text", DATES + NUMBERS)
