@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import json
 import shutil
 import signal
 import subprocess
@@ -17,6 +18,7 @@ from tests.faults.exchange import (
     wait_until,
 )
 from tests.faults.test_disks import copy_disk, delete_watermark, limit_file_size
+from topicring.raft.core.timing import Timing
 
 
 @pytest.fixture
@@ -42,6 +44,14 @@ async def reboot_peers(exchange, *names, lost_names=()):
         delete_watermark(exchange, name)
     exchange.wipe_disks(*lost_names)
     await exchange.start_peers(*names)
+
+
+async def wait_for_unready_reason(exchange, name, text):
+    async def has_reason():
+        status = await exchange.fetch_status(name)
+        return status and text in (status["unready_reason"] or "")
+
+    await wait_until(has_reason, f"{name} reports {text!r}")
 
 
 @pytest.mark.parametrize("is_other_host", [False, True])
@@ -82,10 +92,9 @@ async def test_old_disks_of_the_founders_do_not_replace_the_group(start_exchange
         shutil.copytree(tmp_path / name, exchange.get_data_directory(name))
         delete_watermark(exchange, name)
     await exchange.start_peers(*restored_names, stopped_name)
+    await asyncio.sleep(Timing().recovery_delay + 3)  # Release 0.5.0 then elected a leader.
     url, vector = exchange.get_url(stopped_name), exchange.loaded_rows[0].vector
-    query, _ = await asyncio.gather(
-        exchange.recorder.send_query(vector, timeout_ms=5000, url=url), asyncio.sleep(5)
-    )
+    query = await exchange.recorder.send_query(vector, timeout_ms=5000, url=url)
     exchange.send_signal(signal.SIGCONT, *other_names)
     assert not query.is_complete
     await exchange.verify_promises()
@@ -139,17 +148,62 @@ async def test_power_cut_after_which_some_voters_return_empty(
     names = [key_range["leader"], *get_followers(key_range)]
     await reboot_peers(exchange, *names, lost_names=names[:lost_count])
 
-    async def asks_for_recovery():
-        status = await exchange.fetch_status(names[-1])
-        return status and "later member" in (status["unready_reason"] or "")
-
     if 2 * lost_count > peer_count:  # The remaining copy could be that of a replaced voter.
-        await wait_until(asks_for_recovery, "the status asks for a recovery")
+        await wait_for_unready_reason(exchange, names[-1], "later member")
         await run_command("recover", "--data-dir", exchange.get_data_directory(names[-1]), "--yes")
     await exchange.verify_promises()
 
 
-async def test_ring_forms_although_two_founders_die_in_bootstrap(start_exchange):
+async def test_recover_elects_a_rebooted_majority_without_a_fence(start_exchange):
+    exchange, key_range = await start_idle_exchange(start_exchange, 5)
+    await write_rows(exchange)
+    missing_name, names = key_range["leader"], get_followers(key_range)
+    await exchange.kill_peers(missing_name)
+    await reboot_peers(exchange, *names)
+    await wait_for_unready_reason(exchange, names[0], f"waiting for {missing_name};")
+    status = await run_command("status", "--url", exchange.get_url(names[0]))
+    assert "this peer keeps its copy" in status and "(0 on this peer)" not in status
+    assert f"unreachable: {missing_name}" in status and "5/5" not in status
+
+    command = "recover", "--data-dir", exchange.get_data_directory(names[0])
+    assert f"Missing voters: {missing_name}" in await run_command(*command, "--dry-run")
+    assert not (await exchange.fetch_status(names[0]))["ready"]
+    report = json.loads(await run_command(*command, "--yes", "--json"))
+    assert report["is_executed"] and report["election"]["electors"] == sorted(names)
+    await write_rows(exchange)
+    await exchange.start_peers(missing_name)
+    await exchange.verify_promises()
+    assert not list(exchange.get_data_directory(missing_name).glob("quarantine*"))
+
+
+async def test_trusted_majority_resumes_by_itself(start_exchange):
+    exchange, key_range = await start_idle_exchange(start_exchange, 5)
+    await write_rows(exchange)
+    names = get_followers(key_range)
+    await exchange.kill_peers(key_range["leader"], *names)
+    for name in names:
+        delete_watermark(exchange, name)
+        exchange.spawn_peer(name, "--trust-disk")
+
+    async def is_ready():
+        status = await exchange.fetch_status(names[0])
+        return status and status["ready"]
+
+    await wait_until(is_ready, f"{names[0]} is ready")
+    await write_rows(exchange)
+    await exchange.start_peers(key_range["leader"])
+    await exchange.verify_promises()
+
+
+async def test_local_cluster_of_three_needs_no_operator_after_a_reboot(start_exchange):
+    exchange, _ = await start_idle_exchange(start_exchange, 3)
+    await write_rows(exchange)
+    await reboot_peers(exchange, *exchange.running_names)
+    await asyncio.to_thread(exchange.cluster.wait_until_ready)
+    await exchange.verify_promises()
+
+
+async def test_recover_forms_a_ring_of_which_two_founders_died_in_bootstrap(start_exchange):
     exchange, _ = await start_idle_exchange(start_exchange, 3)
     first_name, *killed_names = names = list(exchange.running_names)
     await reboot_peers(exchange, *names, lost_names=names)
@@ -170,4 +224,6 @@ async def test_ring_forms_although_two_founders_die_in_bootstrap(start_exchange)
         finally:
             bootstrap.kill()
     await exchange.start_peers(*killed_names)
+    await wait_for_unready_reason(exchange, first_name, "later member")
+    await run_command("recover", "--data-dir", exchange.get_data_directory(first_name), "--yes")
     await exchange.verify_promises()

@@ -50,7 +50,7 @@ def test_rebooted_majority_waits_for_recover_and_names_the_missing_voter(voter_c
         reboot_nodes(others, missing=[missing])
         await asyncio.sleep(OUTAGE_DURATION)
         for node in others:
-            assert f"waiting for {missing.name}:" in get_unready_reason(node)
+            assert f"waiting for {missing.name};" in get_unready_reason(node)
             assert "`topicring recover`" in get_unready_reason(node)
             [entry] = describe_ring(node.peer).ranges
             assert (entry.healthy_voters, entry.unreachable) == ([], [missing.name])

@@ -68,7 +68,7 @@ def test_a_restarted_majority_waits_for_its_last_voter_or_for_a_recovery(harness
         harness.destroy_nodes([absent, *others])
         harness.restore_nodes(others)
         await asyncio.sleep(LEADER_LOSS_DELAY)
-        assert f"waiting for {absent.name}:" in others[0].peer.get_status().unready_reason
+        assert f"waiting for {absent.name};" in others[0].peer.get_status().unready_reason
         if remedy == "recovery":
             await harness.recover_ranges(others[0])
         elif remedy == "election":

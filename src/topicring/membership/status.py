@@ -91,7 +91,7 @@ def describe_election_obstacle(endpoint: Endpoint, log: ReplicatedLog) -> str | 
     configuration, missing_names = log.latest_configuration, list_missing_voters(endpoint, log)
     if missing_names:
         obstacle = (
-            f"the group has no leader, and is waiting for {', '.join(missing_names)}: start or "
+            f"the group has no leader, and is waiting for {', '.join(missing_names)}; start or "
             "reconnect every voter"
         )
         names = {slot.peer.name for slot in configuration.get_slots()}.difference(missing_names)
