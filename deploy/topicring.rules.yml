@@ -29,16 +29,24 @@ groups:
           summary: "{{ $labels.instance }} reaches no other peer. Run `topicring doctor`."
 
       - alert: TopicringPeerFault
-        expr: topicring_fault{cause!~"slow_uplink|cpu_starved|logging"} == 1
+        expr: topicring_fault{cause!~"slow_uplink|cpu_starved|logging|retired_key|disputed_range"} == 1
         for: 5m
         labels:
           severity: critical
         annotations:
           summary: "{{ $labels.instance }}: {{ $labels.cause }}. Run `topicring doctor`."
 
+      # Every peer reports it, and it never ends without the administrator's grant.
+      - alert: TopicringRangeDisputed
+        expr: max(topicring_fault{cause="disputed_range"}) == 1
+        labels:
+          severity: critical
+        annotations:
+          summary: "Some keys have two histories, and are refused. Run `topicring status`."
+
       # The peer still serves. One handover reports its cause for 10 minutes, which is no alert.
       - alert: TopicringPeerDegraded
-        expr: topicring_fault{cause=~"slow_uplink|cpu_starved|logging"} == 1
+        expr: topicring_fault{cause=~"slow_uplink|cpu_starved|logging|retired_key"} == 1
         for: 15m
         labels:
           severity: warning

@@ -24,7 +24,7 @@ BOUNDS = {
     "forks": "LENGTH=3",
     "rivals": "",
     "fences": "VOTERS=3 COLOCATED=2",
-    "recoveries": "RUNS=2 GENERATIONS=4",
+    "disputes": "",
     "handoff": "GROUPS=3 HANDOFFS=2 WRITES=2 OTHER_HANDOFFS=1",
 }
 HOLDER_RESTART_BOUNDS = "TERMS=1 ENTRIES=2 LEASE=1 REQUESTS=1 DELAYED_STATUSES=1 RESTARTS=1"

@@ -37,6 +37,8 @@ tests:
       - {series: 'topicring_connected_peers{instance="c"}', values: 0x20}
       - {series: 'topicring_fault{instance="d", cause="low_disk"}', values: 1x20}
       - {series: 'topicring_fault{instance="e", cause="slow_uplink"}', values: 1x20}
+      - {series: 'topicring_fault{instance="i", cause="disputed_range"}', values: 1x20}
+      - {series: 'topicring_fault{instance="j", cause="disputed_range"}', values: 1x20}
       - {series: 'topicring_shed_ratio{instance="f"}', values: 0.2x20}
       - {series: 'topicring_certificate_expiry_timestamp_seconds{instance="g"}', values: 864000x20}
       - {series: 'process_open_fds{job="topicring", instance="h"}', values: 900x20}
@@ -49,6 +51,7 @@ tests:
           - {labels: '{alertname="TopicringPeerRestarting", instance="b"}', value: 1}
           - {labels: '{alertname="TopicringPeerIsolated", instance="c"}', value: 1}
           - {labels: '{alertname="TopicringPeerFault", instance="d"}', value: 1}
+          - {labels: '{alertname="TopicringRangeDisputed"}', value: 1}
           - {labels: '{alertname="TopicringPeerDegraded", instance="e"}', value: 1}
           - {labels: '{alertname="TopicringPeerOverloaded", instance="f"}', value: 1}
           - {labels: '{alertname="TopicringCertificateExpiring", instance="g"}', value: 1}

@@ -16,7 +16,8 @@ async def check_dispute(nodes):
     await asyncio.sleep(CONTACT_DELAY)
     for node in nodes:
         assert node.replica is None and node.peer.membership.fenced_replica
-        assert "--keep" in node.peer.get_status().unready_reason
+        status = node.peer.get_status()
+        assert "--keep" in status.unready_reason and "disputed_range" in status.faults
     with pytest.raises(UnavailableError, match="--keep"):
         await preview_recovery(nodes[0])
 
@@ -27,3 +28,19 @@ async def keep_side(node, *kept):
     report = await preview_recovery(node, names)
     assert report.takeovers
     await execute_plan(node, report)
+
+
+async def start_handoff(harness, source, target, phase, on_phase):
+    """Call `on_phase` as the source or the target reaches `phase`."""
+    monitor, has_reached = harness.exchange.monitor, []
+
+    def check_phase(group_id):
+        state = monitor.groups[group_id].state
+        progress = state.outgoing or state.incoming
+        if not has_reached and progress and progress.phase is phase:
+            has_reached.append(True)
+            harness.scheduler.call_later(0, on_phase)
+
+    monitor.handoff_listeners.append(check_phase)
+    harness.request_handoff(source, target)
+    await harness.wait_until(lambda: has_reached)

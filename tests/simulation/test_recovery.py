@@ -10,7 +10,7 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.dispute_support import CONTACT_DELAY, keep_side
+from tests.simulation.dispute_support import CONTACT_DELAY, check_dispute, keep_side
 from tests.simulation.loop import ProcessKilledError
 from tests.simulation.network import Partition
 from tests.simulation.recovery_harness import (
@@ -135,7 +135,7 @@ def test_a_returning_majority_never_opens_its_replicas(
         assert harness.list_stored_keys() == expected_keys
 
 
-def test_a_partitioned_majority_is_fenced_when_the_partition_ends(harness):
+def test_a_partitioned_majority_keeps_its_writes_when_the_partition_ends(harness):
     @harness.run_test
     async def run_steps():
         [nodes] = await harness.start_groups(1)
@@ -143,12 +143,11 @@ def test_a_partitioned_majority_is_fenced_when_the_partition_ends(harness):
         partition = Partition(frozenset(node.name for node in nodes[2:]))
         harness.exchange.fabric.add_partition(partition)
         await harness.recover_ranges(nodes[0])
-        expected_keys = sorted(harness.client.history.keys)
-        # The documented limit: the majority was not lost, and acknowledges writes that will be.
         assert await harness.client.send_write(harness.create_registration(5), node=nodes[4])
         harness.exchange.fabric.remove_partition(partition)
-        await harness.wait_until_settled()
-        assert harness.list_stored_keys() == expected_keys
+        await check_dispute(nodes)
+        await keep_side(nodes[0], nodes[4])
+        await harness.check_nothing_is_lost()
 
 
 def test_a_new_owner_starts_after_the_leases_of_the_dead_group_expire(harness):

@@ -4,27 +4,12 @@ import asyncio
 
 import pytest
 
+from tests.simulation.dispute_support import start_handoff
 from tests.simulation.recovery_harness import sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.replica.handoff.steps import SourcePhase, TargetPhase
 
 # ruff: noqa: F811
-
-
-async def start_handoff(harness, source, target, phase, on_phase):
-    """Call `on_phase` as the source or the target reaches `phase`."""
-    monitor, has_reached = harness.exchange.monitor, []
-
-    def check_phase(group_id):
-        state = monitor.groups[group_id].state
-        progress = state.outgoing or state.incoming
-        if not has_reached and progress and progress.phase is phase:
-            has_reached.append(True)
-            harness.scheduler.call_later(0, on_phase)
-
-    monitor.handoff_listeners.append(check_phase)
-    harness.request_handoff(source, target)
-    await harness.wait_until(lambda: has_reached)
 
 
 @pytest.mark.parametrize("phase", [*SourcePhase, *TargetPhase], ids=lambda phase: phase.name)

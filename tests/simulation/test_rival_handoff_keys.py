@@ -5,10 +5,9 @@ import contextlib
 
 import pytest
 
-from tests.simulation.dispute_support import check_dispute, keep_side
+from tests.simulation.dispute_support import check_dispute, keep_side, start_handoff
 from tests.simulation.recovery_harness import get_keys, get_replica, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
-from tests.simulation.test_recovery_quarantined_handoffs import start_handoff
 from tests.simulation.test_rival_recoveries import order_generations  # noqa: F401
 from topicring.membership.messages import MemberStatus, MemberStatusReply
 from topicring.model.request_id import generate_request_id

@@ -124,10 +124,15 @@ class Gossip:
         started_count = self._started_refresh_count
         await self._changed.wait_for(lambda: self._finished_refresh_count > started_count, timeout)
 
-    def share_set(self, name: str, values: Iterable[bytes]) -> None:
-        """Save verified `values` as the whole set `name`, and spread the new ones."""
+    def share_set(self, name: str, values: Iterable[bytes], is_broadcast: bool = False) -> None:
+        """Save verified `values` as the whole set `name`, and spread the new ones.
+
+        With `is_broadcast`, they also go to every peer that has an open link.
+        """
         if added := self._store.replace_set(name, values):
             self._protocol.announce_items(added)
+            if is_broadcast:
+                self._protocol.broadcast_items(added)
 
     def store_ring_id(self) -> None:
         """Save the ring id with the next write, even if the map is still incomplete."""

@@ -60,6 +60,9 @@ class GossipProtocol:
         self._rate_outbox = Outbox(
             endpoint, partners.get_leader_peers, RATE_BATCH_INTERVAL, is_urgent=False
         )
+        self._broadcast_outbox = Outbox(
+            endpoint, endpoint.get_connected_peers, LEADER_BATCH_INTERVAL, is_urgent=True
+        )
         self._fetch_count = 0
         self._fingerprints: dict[bytes, RangeRecord] = {}
         self._fingerprints_revision = 0
@@ -68,7 +71,7 @@ class GossipProtocol:
         endpoint.register(FETCH, self._handle_fetch)
 
     def start(self) -> None:
-        for outbox in (*self._urgent_outboxes, self._rate_outbox):
+        for outbox in (*self._urgent_outboxes, self._rate_outbox, self._broadcast_outbox):
             self._tasks.spawn(outbox.send_batches())
 
     async def close(self) -> None:
@@ -91,6 +94,9 @@ class GossipProtocol:
     def announce_items(self, items: list[SharedItem]) -> None:
         for outbox in self._urgent_outboxes:
             outbox.add_items(items)
+
+    def broadcast_items(self, items: list[SharedItem]) -> None:
+        self._broadcast_outbox.add_items(items)
 
     async def reconcile_with(self, peer: PeerInfo, timeout: float = CALL_TIMEOUT) -> bool:
         """Exchange with `peer` what either side lacks. Return whether it answered."""

@@ -2,7 +2,8 @@
 
 Each recovery leaves one owner for every key, so the results of two rivals, which ran without
 knowledge of each other, cannot be combined. All owners of the keys that either has assigned are
-fenced, until a recovery that knows both has chosen between their copies.
+fenced, until a recovery that knows both has chosen between their copies. So are all owners of
+the keys in a dispute. A dispute travels inside its fence, and is stored in the same write.
 
 Release 0.4 let the higher of two rivals win. Among its fences, the highest and its ancestors are
 active. All others are void, and so is each group that has taken keys over under a void fence.
@@ -10,15 +11,18 @@ active. All others are void, and so is each group that has taken keys over under
 
 import asyncio
 import contextlib
+import logging
 import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.gossip.gossip import Gossip
-from topicring.membership.fence import Fence, find_origin, find_sides
+from topicring.membership.dispute import should_dispute
+from topicring.membership.fence import Dispute, Fence, find_open_disputes, find_origin, find_sides
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, PeerInfo, RangeRecord
 from topicring.replica.handoff.steps import Handoff
@@ -28,7 +32,11 @@ from topicring.runtime.tasks import Signal, TaskSet, gather_results
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import Method, Sender
 
-SET_NAME = "fences-v1"  # The suffix is the format version.
+logger = logging.getLogger(__name__)
+
+# The suffix is the format version.
+SET_NAME = "fences-v1"
+DISPUTE_SET_NAME = "disputes-v1"  # A set of its own, so that a dispute resends no large fence.
 # The longest delay of a restart. Covers a handshake and a call between distant regions.
 FETCH_TIMEOUT = 1.0
 FETCH_CONTACT_COUNT = 3
@@ -45,6 +53,7 @@ class FenceSet:
         self.promised_generations: set[int] = set()  # Of those that surveyed this process.
         self._active_fences: list[Fence] = []  # Those that no active fence overrides.
         self._rival_fences: list[Fence] = []  # Those that no recovery has settled yet.
+        self._open_disputes: list[tuple[Fence, Dispute]] = []
         self._flushed_fences = self.fences
         self._endpoint = endpoint
         self._gossip = gossip
@@ -52,10 +61,41 @@ class FenceSet:
         self._changed = Signal()
         endpoint.register(EXCHANGE_FENCES, self._handle_exchange)
         gossip.watch_set(SET_NAME, self._merge_items)
+        gossip.watch_set(DISPUTE_SET_NAME, self._merge_dispute_items)
 
     @property
     def has_rivals(self) -> bool:
         return bool(self._rival_fences)
+
+    @property
+    def is_disputed(self) -> bool:
+        """Whether a dispute or rival recoveries keep some keys stopped."""
+        return bool(self._rival_fences or self._open_disputes)
+
+    def list_disputed_intervals(self) -> list[Interval]:
+        intervals = [interval for fence in self._rival_fences for interval in fence.intervals]
+        return list(IntervalSet([*intervals, *(d.interval for _, d in self._open_disputes)]))
+
+    def raise_disputes(self, replica: Replica) -> None:
+        """Dispute each fence that has given up the group of `replica` although it was serving."""
+        group_id, state = replica.identity.group_id, replica.state
+        if state.interval is None:
+            return
+        dispute = Dispute(group_id, state.interval)
+        disputed_fences = [
+            replace(fence, disputes=(dispute,))
+            for fence in self.find_covering(replica)
+            if dispute not in fence.disputes
+            and fence.covers(group_id, state.generation, state.interval)
+            and should_dispute(replica, fence, self.promised_generations)
+        ]
+        if disputed_fences:
+            logger.error(
+                "disputing a recovery that has given up group %x, which was still serving %s",
+                group_id,
+                state.interval,
+            )
+            self.add_fences(disputed_fences)
 
     def covers(self, group_id: GroupId, generation: int, interval: Interval | None) -> bool:
         return any(self._match_fences(group_id, generation, interval))
@@ -82,7 +122,8 @@ class FenceSet:
 
     def is_pending(self, fence: Fence) -> bool:
         """Whether another recovery may need the copies that `fence` has fenced."""
-        return fence in self._rival_fences or not self.is_finished(fence)
+        is_disputed = any(fence is disputed_fence for disputed_fence, _ in self._open_disputes)
+        return is_disputed or fence in self._rival_fences or not self.is_finished(fence)
 
     def find_restored_intervals(self, group_id: GroupId) -> list[Interval]:
         """Return the keys that recoveries have restored from a copy of the group."""
@@ -140,6 +181,7 @@ class FenceSet:
         self.fences = sorted(merged.values(), key=lambda fence: -fence.generation)
         sides = find_sides(self.fences)
         self._rival_fences = [f for f in self.fences if any(f in side for side in sides)]
+        self._open_disputes = find_open_disputes(self.fences)
         self._active_fences = []
         for fence in self.fences:
             if not any(active.overrides(fence) for active in self._active_fences):
@@ -149,6 +191,9 @@ class FenceSet:
         )
         self._gossip.store_ring_id()  # In any other ring, they would fence every group.
         self._gossip.share_set(SET_NAME, self._encode_items())
+        # The owners of disputed keys are on no range map now, so only open links still reach them.
+        is_broadcast = bool(self._open_disputes)
+        self._gossip.share_set(DISPUTE_SET_NAME, self._encode_dispute_items(), is_broadcast)
         self._changed.notify()
         self._on_change()
 
@@ -164,6 +209,11 @@ class FenceSet:
             self.add_fences(await self._endpoint.call(peer, EXCHANGE_FENCES, self.fences, timeout))
             return True
         return False
+
+    async def fetch_owner_fences(self, interval: Interval) -> None:
+        """Learn of a recovery whose range records for `interval` have arrived before its fence."""
+        leaders = (record.get_leader() for record in self._gossip.range_map.get_records(interval))
+        await gather_results(*(self.exchange_fences(p, FETCH_TIMEOUT) for p in leaders if p))
 
     async def fetch_fences(self, members: Sequence[Member]) -> None:
         """Learn of the recoveries that ran while this peer, one of `members`, was down."""
@@ -227,6 +277,10 @@ class FenceSet:
         self, group_id: GroupId, generation: int, interval: Interval | None
     ) -> Iterator[Fence]:
         yield from (fence for fence in self._rival_fences if fence.overlaps(interval))
+        if interval is not None:
+            yield from (
+                f for f, dispute in self._open_disputes if dispute.interval.overlaps(interval)
+            )
         if origin := self._find_void_origin(generation):
             yield from (fence for fence in self._active_fences if fence.overrides(origin))
             return
@@ -253,4 +307,18 @@ class FenceSet:
 
     def _encode_items(self) -> list[bytes]:
         """An item is a list, because format 1 of the gossip state has all fences in one."""
-        return [msgspec.msgpack.encode([fence]) for fence in self.fences]
+        return [msgspec.msgpack.encode([replace(fence, disputes=())]) for fence in self.fences]
+
+    def _merge_dispute_items(self, items: list[bytes]) -> list[bytes]:
+        """Drop a dispute whose fence is unknown: the next comparison of digests brings both."""
+        fences, disputed_fences = {fence.generation: fence for fence in self.fences}, []
+        for item in items:
+            with contextlib.suppress(msgspec.DecodeError):
+                generation, dispute = msgspec.msgpack.decode(item, type=tuple[int, Dispute])
+                if generation in fences:
+                    disputed_fences.append(replace(fences[generation], disputes=(dispute,)))
+        self.add_fences(disputed_fences)
+        return self._encode_dispute_items()
+
+    def _encode_dispute_items(self) -> list[bytes]:
+        return [msgspec.msgpack.encode((f.generation, d)) for f in self.fences for d in f.disputes]

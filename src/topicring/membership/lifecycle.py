@@ -126,6 +126,22 @@ class MembershipLifecycle:
         replica = self.fenced_replica
         return replica is not None and self._find_rival(replica) is not None
 
+    def describe_dispute(self) -> str | None:
+        """Return why some keys stay stopped until an operator chooses between their copies."""
+        if self.has_rival_fork:
+            cause = "old or cloned disks have given the group two histories"
+        elif self.fences.is_disputed:
+            first, *others = self.fences.list_disputed_intervals() or [KEY_SPACE]
+            keys = f"{first} and {len(others)} more ranges" if others else str(first)
+            problem = "has a rival" if self.fences.has_rivals else "gave up a serving group"
+            cause = f"a recovery {problem}, so the keys {keys} are disputed"
+        else:
+            return None
+        return (
+            f"{cause}. Each side may have writes that the other lacks, and all copies are kept: "
+            "choose one with `topicring recover --keep PEER`"
+        )
+
     def read_watermarks(self) -> dict[GroupId, WatermarkEvidence]:
         return self._elector.read_watermarks()
 
@@ -344,6 +360,8 @@ class MembershipLifecycle:
 
     def _handle_new_fence(self) -> None:
         if self.current:
+            # At once, so that one write stores the fence and its dispute, and a reply has both.
+            self.fences.raise_disputes(self.current.replica)
             self.current.replica.log.control_changed.notify()
 
     def _handle_invitation(self) -> None:
@@ -359,6 +377,7 @@ class MembershipLifecycle:
                 notice = await membership.run()
                 was_fenced = membership.is_fenced  # A later fence may lift it during the exit.
             if was_fenced or membership.is_fenced:
+                self.fences.raise_disputes(replica)  # It may have adopted fenced keys.
                 self.fenced_replica = replica
         except ForkLostError as error:
             logger.error(
@@ -577,6 +596,7 @@ class MembershipLifecycle:
             membership.replica.log.suspend_service()
         await membership.replica.start()
         if membership.is_fenced or self._find_rival(membership.replica):
+            self.fences.raise_disputes(membership.replica)
             self.fenced_replica = membership.replica
             await membership.replica.close()  # Stops the log before it has sent a message.
             return

@@ -261,6 +261,7 @@ class Membership:
             return
         generation, group_id = state.generation, replica.identity.group_id
         is_dissolved = await is_group_dissolved(self._context, self._gossip.range_map, group_id)
+        is_dissolved = is_dissolved and not await self._is_recovered()
         if is_dissolved and (replica.state.generation, replica.state.handoff) == (generation, None):
             logger.error(
                 "quarantining the replica of group %x: other groups own its keys, so old disks "
@@ -276,10 +277,18 @@ class Membership:
         )
         if is_leaving:
             self.removal_obstacle = describe_removal_obstacle(reply)
-        if reply is None:
+        if reply is None or (
+            reply.status is MemberStatus.GROUP_DISSOLVED and await self._is_recovered()
+        ):
             return None
         self._handle_status(reply)
         return reply.status
+
+    async def _is_recovered(self) -> bool:
+        """Whether the other owners of this group's keys have them from a recovery."""
+        if interval := self.replica.state.interval:
+            await self._fences.fetch_owner_fences(interval)
+        return self.is_fenced
 
     def _handle_status(self, reply: MemberStatusReply) -> None:
         if reply.status not in (MemberStatus.MEMBER, MemberStatus.IRREPLACEABLE):

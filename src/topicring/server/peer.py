@@ -207,6 +207,7 @@ class Peer:
             "disk_failed": self.membership.disk_error,
             "invalid_credentials": self._find_credential_problem(),
             "replaced_ring": self.endpoint.find_replacement_problem(),
+            "disputed_range": self.membership.describe_dispute(),
             "clock_error": replica and replica.log.clock_error,
         }
         return [cause for cause, condition in conditions.items() if condition]
@@ -247,13 +248,8 @@ class Peer:
             return f"the disk failed: {self.membership.disk_error}"
         if self.endpoint.ring_id is None:
             return "no ring is known: waiting for bootstrap, or for a --join address to answer"
-        if self.membership.has_rival_fork:
-            return (
-                "old or cloned disks have given the group two histories, and both may have writes: "
-                "choose one with `topicring recover --keep PEER`"
-            )
-        if self.membership.fenced_replica and self.membership.fences.has_rivals:
-            return "fenced by a recovery that has a rival: run `topicring recover --keep PEER`"
+        if dispute := self.membership.describe_dispute():
+            return dispute
         if self.membership.fenced_replica:
             return "fenced by a recovery: if this persists, run `topicring recover` again"
         if replica is None:

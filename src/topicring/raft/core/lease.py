@@ -18,6 +18,7 @@ class LeaseHolder:
         self._timing = timing
         # Until then, the member counts as caught up with a confirmed leader.
         self.expiry = -math.inf
+        self.released_expiry = -math.inf  # The highest `expiry` that a release has cut short.
         self.deadline = -math.inf  # As in `Grant`. The lease also ends at `expiry`.
         self.confirmed_request = 0  # The log has all entries committed before this request.
         self.confirmed_index = 0  # None of those entries is above this index.
@@ -99,5 +100,6 @@ class LeaseHolder:
     def release(self) -> None:
         """Let commits pass this member before its lease expires. formal/release.pml checks this."""
         self.revoke()
+        self.released_expiry = max(self.released_expiry, self.expiry)
         self.expiry = -math.inf
         self.released_request = self._last_request

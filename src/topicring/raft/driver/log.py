@@ -344,6 +344,14 @@ class ReplicatedLog(Driver):
         """Return whether a confirmed leader found this member caught up in the last seconds."""
         return self._runtime.get_time() < self._local.lease.expiry
 
+    def get_time_since_current(self) -> float:
+        """Return the seconds since `is_current` last held, or inf if it never has in this process.
+
+        Unlike `get_leader_silence`, it ignores heartbeats that were delayed by a pause.
+        """
+        lease = self._local.lease
+        return max(self._runtime.get_time() - max(lease.expiry, lease.released_expiry), 0.0)
+
     def has_applied_earlier_terms(self) -> bool:
         """A restarted member can be current before it has applied its log."""
         index = self.applied_index  # It precedes the log while a snapshot is being installed.
