@@ -189,6 +189,7 @@ class FakePeer:
         self.leaderless_ids = set()
         self.traffic = Traffic()
         self.endpoint = SimpleNamespace(get_connected_peers=list)
+        self.membership = SimpleNamespace(replica=None)
         self.set_records([create_record(0, KEY_SPACE)])
         build_batch(manifest, "alice", [[1] * manifest.dimensions], ["load-kernels"])
 
