@@ -347,8 +347,10 @@ def _describe_plan(
     descriptors = {"registered": len(plan.registrations), "deleted": len(plan.deletions)}
     for subject, counts in (("Sources", sources), ("Descriptors", descriptors)):
         report.fields |= counts
-        text = ", ".join(f"{count:,} {name}" for name, count in counts.items())
-        report.lines.append(f"{subject}: {text}.")
+        report.lines.append(f"{subject}: {_format_counts(counts)}.")
+    if plan.publisher is None:
+        report.fields["publishers"] = changes = plan.count_publisher_changes()
+        report.lines += [f"  {name}: {_format_counts(each)}." for name, each in changes.items()]
     if count := len(plan.uncovered):
         reason = plan.coverage.defect or "they are outside its selection or its proof"
         line = f"Descriptors kept although the export lacks them, because {reason}: {count:,}."
@@ -359,10 +361,16 @@ def _describe_plan(
     if removals := dict(sorted(plan.removals.counts.items())):
         text = ", ".join(f"{name} from {count:,}" for name, count in removals.items())
         report.add_entry("removed_fields", removals, f"Fields removed: {text}.")
+    for record in reader.records.export_records:
+        report.add_entry("export_time", record.time, f"The export was taken at {record.time}.")
     report.fields["dry_run"] = dry_run
     if dry_run:
         report.lines.append("This was a dry run: nothing was written.")
     return report
+
+
+def _format_counts(counts: dict[str, int]) -> str:
+    return ", ".join(f"{count:,} {name}" for name, count in counts.items())
 
 
 def _list_sources(plan: SyncPlan, change: Change) -> Iterator[str]:

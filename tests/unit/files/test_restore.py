@@ -65,6 +65,21 @@ def test_restore_undoes_a_bad_sync(run_command, register, export_file, administr
     assert "0 registered, 0 deleted" in run_command(*arguments).stdout
 
 
+def test_publishers_with_the_same_source_are_restored_separately(
+    run_command, server, register, export_file, administrator
+):
+    names = "alice", "bob"
+    for name in names:
+        register(name, "shared")
+    expected, path = export_rows(run_command), export_file()
+    server.coordinator.rows.clear()
+    for name in names:
+        register(name, "shared", [3, 2, 1])
+    summary = json.loads(run_command("restore", path, "--json", *administrator).stdout)
+    assert summary["publishers"] == {name: {"registered": 1, "deleted": 1} for name in names}
+    assert export_rows(run_command) == expected
+
+
 def test_restore_of_one_publisher_changes_no_other(
     run_command, register, export_file, administrator
 ):

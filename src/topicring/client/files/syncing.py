@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Literal
@@ -63,6 +64,7 @@ class SyncPlan:
         reader: DescriptorReader,
         options: SyncOptions,
     ) -> None:
+        self.publisher = publisher
         self.coverage = coverage
         self._names_publishers = publisher != reader.publishers.token_publisher
         self._is_file_empty = not (reader.row_count or reader.records.export_records)
@@ -110,6 +112,15 @@ class SyncPlan:
     def read_sources(self, change: Change) -> Iterator[str]:
         table = self._published if change == "withdrawn" else self._rows
         return (row.source for row in table.read_rows(self._source_rows[change]))
+
+    def count_publisher_changes(self) -> dict[str, dict[str, int]]:
+        """Return the registered and the deleted count of each publisher that changes, by name."""
+        registered = Counter(row.publisher for row in self._rows.read_rows(self.registrations))
+        deleted = Counter(row.publisher for row in self._published.read_rows(self.deletions))
+        return {
+            name: {"registered": registered[name], "deleted": deleted[name]}
+            for name in sorted(registered | deleted)
+        }
 
     def check_limits(self) -> None:
         """Raise if the plan is what a truncated file or a forgotten option would produce.
@@ -200,8 +211,8 @@ class SyncPlan:
         starts = row_sources.searchsorted(sources)
         stops = row_sources.searchsorted(sources, "right")
         deleted_rows = self._published.read_rows(self.deletions[positions])
-        groups = itertools.groupby(deleted_rows, lambda row: row.source)
-        for (source, group), start, stop in zip(groups, starts, stops, strict=True):
+        groups = itertools.groupby(deleted_rows, lambda row: (row.publisher, row.source))
+        for ((_, source), group), start, stop in zip(groups, starts, stops, strict=True):
             rows = map(self._rows.read_row, indices[order[start:stop]].tolist())
             new = [msgspec.json.decode(row.metadata) for row in rows]
             old = [msgspec.json.decode(row.metadata) for row in group]
