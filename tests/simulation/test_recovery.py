@@ -142,10 +142,10 @@ def test_a_partitioned_majority_keeps_its_writes_when_the_partition_ends(harness
         harness.exchange.monitor.observe_replica = lambda _: None
         partition = Partition(frozenset(node.name for node in nodes[2:]))
         harness.exchange.fabric.add_partition(partition)
-        await harness.recover_ranges(nodes[0])
+        [takeover] = await harness.recover_ranges(nodes[0])
         assert await harness.client.send_write(harness.create_registration(5), node=nodes[4])
         harness.exchange.fabric.remove_partition(partition)
-        await check_dispute(nodes)
+        await check_dispute([harness.exchange.nodes[takeover.peer], *nodes[2:]])
         await keep_side(nodes[0], nodes[4])
         await harness.check_nothing_is_lost()
 
