@@ -13,10 +13,15 @@ def list_leaderless_ranges(peer):
         return [entry for entry in client.get_ring().ranges if entry.leaderless]
 
 
+def run_status(peer):
+    command = [sys.executable, "-m", "topicring", "status", "--url", peer.url]
+    return subprocess.run(command, capture_output=True, text=True, timeout=60).stdout
+
+
 def test_every_survivor_reports_a_killed_group():
-    with LocalCluster(peers=10, group_size=5) as cluster:
+    with LocalCluster(peers=15, group_size=5) as cluster:
         with Client(cluster.urls, token=cluster.token) as client:
-            _, dead = client.get_ring().ranges
+            _, dead, other = client.get_ring().ranges
         killed_names = dead.voters + dead.learners
         survivors = [peer for peer in cluster.peers if peer.name not in killed_names]
         for name in killed_names:
@@ -28,11 +33,18 @@ def test_every_survivor_reports_a_killed_group():
         assert entry.under_replicated
         with urllib.request.urlopen(f"{survivors[0].url}/metrics") as response:
             assert b"topicring_ring_leaderless_ranges 1.0" in response.read()
-        command = [sys.executable, "-m", "topicring", "status", "--url", survivors[0].url]
-        output = subprocess.run(command, capture_output=True, text=True, timeout=60).stdout
+        output = run_status(survivors[0])
         assert "no live leader among" in output
         assert "`topicring recover`" in output
 
-        for name in killed_names:
+        other_names = other.voters + other.learners
+        for name in other_names:
+            cluster.kill_peer(name)
+        survivors = [peer for peer in survivors if peer.name not in other_names]
+        wait_until(lambda: all(len(list_leaderless_ranges(peer)) == 2 for peer in survivors))
+        output = run_status(survivors[0])
+        assert "may be cut off" in output and "recover" not in output
+
+        for name in killed_names + other_names:
             cluster.start_peer(name)
         wait_until(lambda: not any(map(list_leaderless_ranges, survivors)))

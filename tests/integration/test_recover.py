@@ -77,7 +77,7 @@ def test_an_operator_without_the_administrators_keys_needs_a_grant(cluster, tmp_
 
     signing = "grant-recovery", request_path, *keys, "--output", grant_path, "--minority"
     assert ", ".join(peer.name for peer in lost) in run_command(*signing, answer="y\n").stdout
-    assert "lacks --keep" in run_recover(survivor, "--grant", grant_path, "--keep", "a").stderr
+    assert "lacks the option" in run_recover(survivor, "--grant", grant_path, "--keep", "a").stderr
     assert "Recovered." in run_recover(survivor, "--grant", grant_path).stdout
     with Client(survivor.url) as client:
         assert [hit.source for hit in client.query(VECTOR).results] == [

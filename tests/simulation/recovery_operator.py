@@ -7,7 +7,7 @@ from tests.simulation.election_operator import attempt_election
 from tests.simulation.history import ViolationError
 from tests.simulation.host import WALL_TIME_ORIGIN
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
-from topicring.model.recovery import RecoveryGrant
+from topicring.model.recovery import RecoveryGrant, RecoveryOptions
 from topicring.raft.core import rules
 
 logger = logging.getLogger(__name__)
@@ -85,8 +85,9 @@ async def recover_ranges(exchange, node, kept_names=()):
     raise ViolationError(f"recover failed {_MAX_ATTEMPTS} times: {problem}")
 
 
-def preview_recovery(node, kept_names=(), given_up_names=()):
-    return node.process.run(node.peer.recovery.preview_recovery(kept_names, given_up_names))
+def preview_recovery(node, kept_names=(), given_up_names=(), restored_groups=()):
+    options = RecoveryOptions(kept_names, given_up_names, restored_groups)
+    return node.process.run(node.peer.recovery.preview_recovery(options))
 
 
 def create_grant(node, report):

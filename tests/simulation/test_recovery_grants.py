@@ -142,7 +142,9 @@ def test_the_plan_of_a_cut_off_peer_is_that_of_a_minority(harness, group_count):
     async def run_steps():
         isolated, *others = (n for nodes in await harness.start_groups(group_count) for n in nodes)
         harness.exchange.fabric.add_partition(Partition(frozenset([isolated.name])))
-        await asyncio.sleep(LEADER_LOSS_DELAY)
+        await harness.wait_until(isolated.peer.may_be_cut_off)
+        assert "recover" not in isolated.peer.get_status().unready_reason
+        assert not any(node.peer.may_be_cut_off() for node in others)
         report = await preview_recovery(isolated)
         assert report.is_minority
         assert report.stopped_peers == sorted(node.name for node in others)
@@ -154,9 +156,13 @@ async def fail_disk(harness, node):
     await harness.wait_until(lambda: node.peer.membership.disk_error)
 
 
+@pytest.mark.parametrize("is_removed", [False, True], ids=["absent", "removed"])
 @pytest.mark.parametrize("fault", ["failed disk", "hung start"])
-def test_a_former_member_of_another_group_blocks_no_recovery(harness, monkeypatch, fault):
-    monkeypatch.setattr(placement, "REMOVE_AFTER", placement.ABSENT_AFTER)
+def test_an_unreadable_peer_of_another_group_blocks_no_recovery(
+    harness, monkeypatch, fault, is_removed
+):
+    if is_removed:
+        monkeypatch.setattr(placement, "REMOVE_AFTER", placement.ABSENT_AFTER)
 
     @harness.run_test
     async def run_steps():
@@ -173,7 +179,7 @@ def test_a_former_member_of_another_group_blocks_no_recovery(harness, monkeypatc
             bystander.start()
         await harness.wait_until(
             lambda: all(
-                member.peer.name != bystander.name
+                member.peer.name != bystander.name or (member.is_absent and not is_removed)
                 for member in leader.replica.log.configuration.members
             )
         )
@@ -181,7 +187,7 @@ def test_a_former_member_of_another_group_blocks_no_recovery(harness, monkeypatc
         expected_keys = harness.list_stored_keys()
         await asyncio.sleep(LEADER_LOSS_DELAY)
         report = await preview_recovery(leader)
-        assert report.running_peers == [bystander.name]
+        assert report.running_peers == ([bystander.name] if is_removed else [])
         await execute_plan(leader, report)
         await harness.wait_until(lambda: all(node.is_ready for node in nodes[:2]))
         assert harness.list_stored_keys() == expected_keys

@@ -96,11 +96,20 @@ def describe_request(request: RecoveryRequest) -> Iterator[str]:
     yield f"Peers given up as stopped: {', '.join(request.stopped_peers) or 'none known'}"
     if names := ", ".join(request.running_peers):
         yield f"Peers given up although they run, as they cannot show their copies: {names}"
-    if not request.stopped_peers:
+    if not (request.stopped_peers or request.restored_copies):
         yield "An unreachable later member, which no remaining disk lists, may hold more writes."
     if request.is_minority:
         yield "WARNING: the peer reaches at most half of the ranges, so it may be cut off."
-    for takeover in request.takeovers:
+    for group, interval in request.replaced_groups.items():
+        yield ""
+        yield f"Group {group} IS SERVING {interval}. It stops, and its copies are quarantined."
+        yield "  Any of its keys that do not revert below keep all their writes."
+    for copy in request.restored_copies:
+        yield ""
+        yield f"{copy.range} reverts to the quarantined copy of group {copy.group} on {copy.peer}."
+        yield from _describe_content(copy)
+        yield "  LOST: registrations and deletions that only the serving group has."
+    for takeover in [] if request.restored_copies else request.takeovers:
         yield ""
         yield from _describe_takeover(takeover)
     for copy in request.rejected_copies:

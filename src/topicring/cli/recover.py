@@ -19,7 +19,7 @@ from topicring.cli.recover_election import run_recovery_election
 from topicring.cli.terminal import print_json, print_line
 from topicring.cluster.state import ClusterDirectory, ClusterState
 from topicring.model.errors import ForbiddenError, InvalidRequestError
-from topicring.model.recovery import RecoveryReport
+from topicring.model.recovery import RecoveryOptions, RecoveryReport
 from topicring.model.ring import COPY_COUNT
 from topicring.server.control import send_command
 from topicring.server.pid_file import find_process
@@ -89,6 +89,13 @@ With the administrator's directory on this host, --exchange-dir DIR does all thr
     multiple=True,
     help="Do without the copies of PEER, which runs but cannot show them. Repeatable.",
 )
+@click.option(
+    "--restore",
+    "restored_groups",
+    metavar="GROUP",
+    multiple=True,
+    help="Revert to the quarantined copy of GROUP that `status` names. Repeatable.",
+)
 @click.option("--json", "as_json", is_flag=True, help="Print JSON. It never asks: see --yes.")
 @click.option("--timeout", type=SECONDS, default=600.0, help="In seconds.")
 def recover_ranges(
@@ -102,6 +109,7 @@ def recover_ranges(
     is_empty_allowed: bool,
     kept_names: tuple[str, ...],
     given_up_names: tuple[str, ...],
+    restored_groups: tuple[str, ...],
     as_json: bool,
     timeout: float,
 ) -> None:
@@ -122,9 +130,11 @@ def recover_ranges(
         raise click.UsageError("--request, --grant and --dry-run exclude each other")
     if as_json and not (is_confirmed or mode_count):
         raise click.UsageError("--json needs --yes, --dry-run, --request or --grant")
-    choices = {"keep": " ".join(kept_names), "give_up": " ".join(given_up_names)}
+    if kept_names and restored_groups:
+        raise click.UsageError("--keep and --restore exclude each other")
+    options = RecoveryOptions(kept_names, given_up_names, restored_groups)
 
-    needs_fence = request_path or grant_path or kept_names or given_up_names
+    needs_fence = request_path or grant_path or kept_names or given_up_names or restored_groups
     if not needs_fence and run_recovery_election(
         data_directory,
         is_dry_run=is_dry_run,
@@ -140,14 +150,14 @@ def recover_ranges(
             "`topicring status` shows the result, and the peer's log any error."
         ):
             reply = send_command(
-                data_directory, "execute-grant", timeout, grant=signed_grant, **choices
+                data_directory, "execute-grant", timeout, grant=signed_grant, options=options
             )
         return msgspec.convert(reply, RecoveryReport)
 
     if grant_path:
         report = execute_grant(read_recovery_file(grant_path).decode(errors="replace").strip())
     else:
-        reply = send_command(data_directory, "plan-recovery", timeout, **choices)
+        reply = send_command(data_directory, "plan-recovery", timeout, options=options)
         report = msgspec.convert(reply, RecoveryReport)
         if not report.takeovers:
             raise InvalidRequestError("nothing to recover: every range has a leader")

@@ -66,6 +66,8 @@ def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: 
         _print_ranges([entry for entry in ring.ranges if show_ranges or _list_conditions(entry)])
         if peer.refused_links:
             _print_refusals(peer.refused_links)
+        elif summary.leaderless_count and peer.may_be_cut_off:
+            _print_partition_hint()
         elif summary.leaderless_count:
             _print_recovery_hint()
     if safe_to_stop and unsafe_reason:
@@ -279,6 +281,13 @@ def _print_refusals(refusals: dict[str, str]) -> None:
     print_line(f"Links to {len(refusals):,} running peers are refused. Their data is not lost.")
     for address, reason in sorted(refusals.items())[:_MAX_PRINTED_REFUSALS]:
         print_line(f"  {address}: {reason}")
+
+
+def _print_partition_hint() -> None:
+    print_line()
+    print_line("This peer reaches at most half of the ranges, so it may be cut off.")
+    print_line("Check its network, and compare with `topicring status` at other institutions.")
+    print_line("If the missing peers are down, restart them, or tell the exchange's administrator.")
 
 
 def _print_recovery_hint() -> None:

@@ -88,6 +88,7 @@ class MembershipLifecycle:
         self._founding: tuple[FoundRequest, MemberId] | None = None
         self._recovered_state: RangeState | None = None
         self._recovered_version = 0  # The protocol version that `_recovered_state` needs.
+        self._keeps_replaced = False  # The replica that `_recovered_state` replaces.
         self._recovered_intervals: list[Interval] = []  # Of the fenced copy that it last gave up.
         self._leave_count = 0  # Of the `leave` calls in progress.
         self._has_left = False
@@ -253,15 +254,17 @@ class MembershipLifecycle:
             raise UnavailableError(f"peer {self._context.endpoint.local.name} withdrew its offer")
 
     async def create_recovered_group(
-        self, state: RangeState, version: int, replaced: Replica | None
+        self, state: RangeState, version: int, replaced: Replica | None, keeps_replaced: bool
     ) -> None:
         """Become the only member of a new group with `state`, in place of a fenced replica.
 
         The group starts with protocol `version`, so that survivors of that release can join it.
+        With `keeps_replaced`, the fenced replica is quarantined instead of overwritten.
         """
         await self._changed.wait_until(lambda: replaced is None or self.replica is not replaced)
         if self.fenced_replica is replaced and not (self.current or self.disk_error):
             self._recovered_state, self._recovered_version = state, version
+            self._keeps_replaced = keeps_replaced
             self._changed.notify()
             try:
                 await self._changed.wait_until(
@@ -561,6 +564,8 @@ class MembershipLifecycle:
             self.fenced_replica = None
             if self._stored_group_id is not None:
                 await self.tombstones.record_removal(self._stored_group_id)
+                if self._keeps_replaced:
+                    await self.quarantine.move_replica(None)
             await self._open_replica(
                 await replace_with_founder(
                     self._context.disk, identity, founder, state.capture_snapshot(), rng

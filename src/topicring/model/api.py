@@ -375,6 +375,7 @@ class Status(Struct, frozen=True, omit_defaults=True):
     https_certificate_expires_at: int | None = None
     watermark_path: str | None = None
     warnings: list[str] = []  # What this peer's operator should mend, and how.
+    may_be_cut_off: bool = False  # It reaches at most half of the ranges.
     read_mode: str | None = None  # "lease" or "quorum".
     read_mode_reason: str | None = None  # Why it is "quorum".
     read_mode_remedy: str | None = None

@@ -1,5 +1,6 @@
 """The plan of a recovery, and the administrator's grant of it."""
 
+from collections.abc import Sequence
 from typing import Annotated, Literal
 
 import msgspec
@@ -37,6 +38,14 @@ class CopyReport(msgspec.Struct, forbid_unknown_fields=True):
     last_write_time: _UnixTime | None
 
 
+class RecoveryOptions(msgspec.Struct, frozen=True):
+    """The operator's choices that shape a plan."""
+
+    kept_names: Sequence[str] = ()
+    given_up_names: Sequence[str] = ()
+    restored_groups: Sequence[str] = ()  # Ids, as `status` prints them.
+
+
 class RecoveryRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """What the administrator reads and signs. The peer compares it with a new survey's plan."""
 
@@ -54,6 +63,13 @@ class RecoveryRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     running_peers: list[str]  # Given up: they run, but cannot show their copies.
     kept_peers: list[str]  # The values of `--keep`.
     rejected_copies: list[CopyReport] = []  # The rivals of the copies that `--keep` chooses.
+    restored_copies: list[CopyReport] = []  # The quarantined copies that `--restore` chooses.
+    replaced_groups: dict[str, str] = {}  # The range of each serving group that those replace.
+
+    @property
+    def options(self) -> RecoveryOptions:
+        restored_groups = [copy.group for copy in self.restored_copies]
+        return RecoveryOptions(self.kept_peers, self.running_peers, restored_groups)
 
 
 class RecoveryReport(RecoveryRequest, kw_only=True):

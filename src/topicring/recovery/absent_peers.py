@@ -13,19 +13,20 @@ from topicring.recovery.survey import Survey
 _MAX_PRINTED_REASONS = 3
 
 
-class GivenUpPeers(NamedTuple):
-    stopped_names: list[str]
-    running_names: list[str]
+class AbsentPeers(NamedTuple):
+    stopped_names: Sequence[str] = ()  # Given up, like the next.
+    running_names: Sequence[str] = ()
+    ignored_names: Collection[str] = ()  # The plan stands whatever copies these show later.
 
 
-def find_given_up_peers(
+def classify_absent_peers(
     survey: Survey,
     plan: Plan,
     range_map: RangeMap,
     pending_fences: Sequence[Fence],
     refusals: Mapping[str, str],
     allowed_names: Collection[str],
-) -> GivenUpPeers:
+) -> AbsentPeers:
     """Return the peers whose copies `plan` does without. `refusals` are by address.
 
     Raises if one that may hold the recovered keys is running, and is not in `allowed_names`.
@@ -49,13 +50,15 @@ def find_given_up_peers(
     else:
         leaders = (group.best for group in survey.groups if group.is_live)
         exempt_names |= {m.peer.name for each in leaders for m in each.configuration.members}
-    names -= exempt_names
+    names = names - exempt_names
 
     blocking_names = (names & holder_names).difference(allowed_names)
     _check_refusals({name: reasons[name] for name in blocking_names & reasons.keys()})
     _check_startups(blocking_names & starting_names)
     _check_disks(blocking_names & unreadable_names)
-    return GivenUpPeers(sorted(names - running_names), sorted(names & running_names))
+    running_names &= names
+    ignored_names = running_names | (exempt_names - holder_names)
+    return AbsentPeers(sorted(names - running_names), sorted(running_names), ignored_names)
 
 
 def _list_holders(

@@ -50,6 +50,7 @@ class Plan(msgspec.Struct):
     choices: list[Choice]
     # The keys that live groups keep from their handoffs with dead ones.
     kept_edges: list[Restoration] = []
+    replaced_groups: list[SurveyedGroup] = []  # They serve, but a quarantined copy replaces them.
 
     @property
     def undecided_choices(self) -> list[Choice]:
@@ -57,9 +58,16 @@ class Plan(msgspec.Struct):
 
 
 def plan_recovery(
-    survey: Survey, routes: Sequence[Route], local: PeerInfo, kept_names: Collection[str] = ()
+    survey: Survey,
+    routes: Sequence[Route],
+    local: PeerInfo,
+    kept_names: Collection[str] = (),
+    fixed_choices: Sequence[Choice] = (),
 ) -> Plan:
-    """A live group keeps every key that it owns. Each other key goes to its best copy."""
+    """A live group keeps every key that it owns. Each other key goes to its best copy.
+
+    `fixed_choices`, if any, name those copies instead. They are in key order, and fill all gaps.
+    """
     live = {group.id: group for group in survey.groups if group.is_live}
     leaders = {id_: SurveyedCopy(g.best, g.state) for id_, g in live.items()}
     owners = {
@@ -71,7 +79,7 @@ def plan_recovery(
     dead_ids = _find_dead_ids(survey.groups, routes, gaps)
     blocked = [leaders[id_] for id_ in live if _get_awaited_partner(live[id_]) in dead_ids]
     copies = [*list_copies(blocked), *list_copies(survey.copies)]
-    choices = _merge_choices(list(choose_copies(gaps, copies, survey, kept_names)))
+    choices = _merge_choices(list(fixed_choices or choose_copies(gaps, copies, survey, kept_names)))
 
     def lacks_capacity(choice: Choice) -> bool:
         """A holder of a quarantined copy needs room for a second one to found a group."""

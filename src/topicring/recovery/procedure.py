@@ -5,8 +5,10 @@ import contextlib
 import logging
 import random
 import statistics
-from collections.abc import Container, Sequence
+from collections.abc import Container
 from datetime import UTC, datetime
+
+from msgspec.structs import replace
 
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.gossip import Gossip
@@ -25,13 +27,14 @@ from topicring.model.errors import (
     TopicringError,
     UnavailableError,
 )
-from topicring.model.recovery import RecoveryGrant, RecoveryReport
+from topicring.model.recovery import RecoveryGrant, RecoveryOptions, RecoveryReport
 from topicring.model.request_id import ISSUE_TIME_BYTES
-from topicring.model.ring import COPY_COUNT, PeerInfo
+from topicring.model.ring import COPY_COUNT, GroupId, PeerInfo
 from topicring.raft.core.rules import add_drift
-from topicring.recovery.absent_peers import GivenUpPeers, find_given_up_peers
+from topicring.recovery.absent_peers import AbsentPeers, classify_absent_peers
 from topicring.recovery.copies import COPY_TIMEOUT
 from topicring.recovery.messages import (
+    INSPECT_COPY,
     TAKE_OVER,
     TAKE_OVER_IMPORTS,
     ImportRequest,
@@ -45,13 +48,17 @@ from topicring.recovery.request import (
     check_grant,
     compute_plan_id,
     describe_rejected_copies,
+    describe_restored_copies,
     describe_takeovers,
 )
+from topicring.recovery.restoration import has_all_entries, plan_restoration
 from topicring.recovery.survey import (
     PROBE_TIMEOUT,
     SURVEY_TIMEOUT,
     Survey,
     SurveyedCopy,
+    SurveyedGroup,
+    fetch_survey_replies,
     fetch_survey_reply,
     find_moved_peers,
     survey_peers,
@@ -79,53 +86,58 @@ class RecoveryProcedure:
         self._gossip = gossip
         self._fences = fences
 
-    async def preview_recovery(
-        self, kept_names: Sequence[str] = (), given_up_names: Sequence[str] = ()
-    ) -> RecoveryReport:
+    async def preview_recovery(self, options: RecoveryOptions) -> RecoveryReport:
         """Describe what `recover_ranges` would do, and change nothing."""
-        survey, plan = await self._create_plan(None, kept_names)
-        return self._build_report(survey, plan, kept_names, given_up_names)
+        survey, plan = await self._create_plan(None, options)
+        absent = self._check_plan(survey, plan, options)
+        return self._build_report(survey, plan, options, absent)
 
     async def recover_ranges(self, grant: RecoveryGrant) -> RecoveryReport:
         """Execute and return the plan of the verified `grant`, unless the exchange has changed."""
-        kept_names, given_up_names = grant.request.kept_peers, grant.request.running_peers
+        options = grant.request.options
 
         async def create_granted_plan(
             generation: int | None,
-        ) -> tuple[Survey, Plan, RecoveryReport]:
-            survey, plan = await self._create_plan(generation, kept_names)
-            report = self._build_report(survey, plan, kept_names, given_up_names)
+        ) -> tuple[Survey, Plan, AbsentPeers, RecoveryReport]:
+            survey, plan = await self._create_plan(generation, options)
+            absent = self._check_plan(survey, plan, options)
+            report = self._build_report(survey, plan, options, absent)
             check_grant(grant, report, survey)
-            return survey, plan, report
+            return survey, plan, absent, report
 
         survey, *_ = await create_granted_plan(None)
         generation = _find_highest_generation(survey)
         generation += _draw_generation_increment(self._context.runtime.rng)
         # As in phase 1 of Paxos: this survey either sees a concurrent takeover or prevents it.
-        survey, plan, report = await create_granted_plan(generation)
+        survey, plan, absent, report = await create_granted_plan(generation)
         fence = _build_fence(survey, plan, generation, report.survey_time)
         logger.warning("recovering %s at generation %d", list(fence.intervals), generation)
-        has_new_copy = await self._publish_fence(fence, survey, report.running_peers)
+        has_new_copy = await self._publish_fence(fence, survey, absent.ignored_names)
         if self._fences.has_rivals or find_open_disputes(self._fences.fences):
             raise build_change_error("another recovery has run, or a given-up group was serving")
         if has_new_copy or not all(await gather_results(*map(self._verify_copy, survey.copies))):
             raise build_change_error("a peer has returned, or a copy has taken a write")
+        if not all(await gather_results(*map(self._verify_replaced_group, plan.replaced_groups))):
+            raise build_change_error("a replaced group changed its leader or range, and stopped")
         await self._send_takeovers(plan.assignments, fence, report.survey_time)
         return report
 
+    def _check_plan(self, survey: Survey, plan: Plan, options: RecoveryOptions) -> AbsentPeers:
+        """Raise if `plan` must wait for a running peer, or for a choice between rival copies."""
+        if not plan.assignments:
+            return AbsentPeers()
+        fences = list(filter(self._needs_survivors, survey.fences))
+        refusals, allowed_names = self._context.endpoint.get_refusals(), options.given_up_names
+        absent = classify_absent_peers(
+            survey, plan, self._gossip.range_map, fences, refusals, allowed_names
+        )
+        _check_rivals(plan.undecided_choices)
+        return absent
+
     def _build_report(
-        self, survey: Survey, plan: Plan, kept_names: Sequence[str], given_up_names: Sequence[str]
+        self, survey: Survey, plan: Plan, options: RecoveryOptions, absent: AbsentPeers
     ) -> RecoveryReport:
-        """Raises if `plan` must wait for a running peer, or for a choice between rival copies."""
         endpoint, range_map = self._context.endpoint, self._gossip.range_map
-        given_up = GivenUpPeers([], [])
-        if plan.assignments:
-            fences = list(filter(self._needs_survivors, survey.fences))
-            refusals = endpoint.get_refusals()
-            given_up = find_given_up_peers(
-                survey, plan, range_map, fences, refusals, given_up_names
-            )
-            _check_rivals(plan.undecided_choices)
         live_ids = {group.id for group in survey.groups if group.is_live}
         former_names = self._find_former_names(survey)
         return RecoveryReport(
@@ -139,10 +151,12 @@ class RecoveryProcedure:
             and reaches_minority(range_map, live_ids, survey.replies),
             lost_groups=[f"{group_id:016x}" for group_id in plan.dead_ids],
             takeovers=describe_takeovers(survey, plan),
-            stopped_peers=given_up.stopped_names,
-            running_peers=given_up.running_names,
-            kept_peers=list(kept_names),
+            stopped_peers=list(absent.stopped_names),
+            running_peers=list(absent.running_names),
+            kept_peers=list(options.kept_names),
             rejected_copies=describe_rejected_copies(plan),
+            restored_copies=describe_restored_copies(plan),
+            replaced_groups={f"{g.id:016x}": str(g.state.interval) for g in plan.replaced_groups},
             reachable_peer_count=len(survey.replies),
             unreachable_peers=sorted({p.name for p in survey.unreachable_peers} - former_names),
             former_peers=sorted(former_names),
@@ -160,12 +174,9 @@ class RecoveryProcedure:
         return names
 
     async def _publish_fence(
-        self, fence: Fence, survey: Survey, running_names: Container[str]
+        self, fence: Fence, survey: Survey, ignored_names: Container[str]
     ) -> bool:
-        """Wait until no fenced group can serve. Return whether a lost copy has come back.
-
-        The peers in `running_names` are given up for as long as they cannot show their copies.
-        """
+        """Wait until no fenced group can serve. Return whether a lost copy has come back."""
         fences, peers = self._fences, [reply.peer for reply in survey.replies.values()]
         fences.add_fences([fence])
         results = await asyncio.gather(*(fences.exchange_fences(p, SURVEY_TIMEOUT) for p in peers))
@@ -178,13 +189,14 @@ class RecoveryProcedure:
         async def check_peer(peer: PeerInfo) -> None:
             nonlocal has_new_copy
             reply = await fetch_survey_reply(endpoint, peer, fences, SURVEY_TIMEOUT)
+            if peer.name in ignored_names:
+                return
             # A former member of a live group may hold keys that the group gave away.
             member = reply.member
             has_copy = member and (member.is_fenced or member.last_position > (0, 0))
-            is_unreadable = reply.tombstones is None and peer.name not in running_names
-            if has_copy or is_unreadable:
+            if has_copy or reply.tombstones is None:
                 has_new_copy |= peer.name in lost_names
-            if reply.quarantined or is_unreadable:
+            if reply.quarantined or reply.tombstones is None:
                 has_new_copy |= peer.name not in survey.replies
 
         async def call_until_answered(peer: PeerInfo) -> None:
@@ -215,10 +227,11 @@ class RecoveryProcedure:
             await asyncio.sleep(duration)
             if lost_peers and not has_new_copy:
                 moved = await find_moved_peers(endpoint, survey, fences)
-                absent = [p for p in survey.unreachable_peers if p.name not in running_names]
+                absent = [p for p in survey.unreachable_peers if p.name not in ignored_names]
                 probes = (endpoint.probe_startup(p.address, p.name, PROBE_TIMEOUT) for p in absent)
                 if any(await gather_results(*probes)):
                     return True
+                moved = [peer for peer in moved if peer.name not in ignored_names]
                 returned = [*moved, *filter(endpoint.is_connected, absent)]
                 await gather_results(*map(check_returned_peer, returned))
         finally:
@@ -237,8 +250,18 @@ class RecoveryProcedure:
             return True
         return copy.is_quarantined or reply.member.last_position == copy.member.last_position
 
+    async def _verify_replaced_group(self, group: SurveyedGroup) -> bool:
+        """It served until the fence arrived. Return whether it has only taken writes meanwhile."""
+        endpoint, leader = self._context.endpoint, group.best
+        peers = (member.peer for member in leader.configuration.members)
+        replies = await fetch_survey_replies(endpoint, peers, self._fences, SURVEY_TIMEOUT)
+        if not has_all_entries(group, replies):
+            return False
+        state = await endpoint.call(leader.peer, INSPECT_COPY, leader.identity, COPY_TIMEOUT)
+        return state.generation == group.state.generation and not (state.outgoing or state.incoming)
+
     async def _create_plan(
-        self, generation: int | None, kept_names: Sequence[str]
+        self, generation: int | None, options: RecoveryOptions
     ) -> tuple[Survey, Plan]:
         endpoint, range_map, fences = self._context.endpoint, self._gossip.range_map, self._fences
         if endpoint.ring_id is None:
@@ -264,8 +287,10 @@ class RecoveryProcedure:
         fences.add_fences(dict.fromkeys(reported))
         if fences.fences != survey.fences:
             # Some peers have answered without knowing whether their group is fenced.
-            return await self._create_plan(generation, kept_names)
-        return survey, plan_recovery(survey, range_map.routes, endpoint.local, kept_names)
+            return await self._create_plan(generation, options)
+        if group_ids := options.restored_groups:
+            return survey, plan_restoration(survey, range_map.routes, endpoint.local, group_ids)
+        return survey, plan_recovery(survey, range_map.routes, endpoint.local, options.kept_names)
 
     def _needs_survivors(self, fence: Fence) -> bool:
         """Until a new owner has 3 voters, an unlisted survivor may have the last copy."""
@@ -367,7 +392,8 @@ def _draw_generation_increment(rng: random.Random) -> int:
 def _build_fence(survey: Survey, plan: Plan, generation: int, survey_time: float) -> Fence:
     intervals = [part for each in plan.assignments for part in each.list_new_intervals()]
     intervals += (edge.interval for edge in plan.kept_edges)
-    live_ids = [group.id for group in survey.groups if group.is_live]
+    replaced_ids = tuple(group.id for group in plan.replaced_groups)
+    live_ids = [g.id for g in survey.groups if g.is_live and g.id not in replaced_ids]
     survivors = [
         reply.peer
         for reply in survey.replies.values()
@@ -385,15 +411,21 @@ def _build_fence(survey: Survey, plan: Plan, generation: int, survey_time: float
         peers,
         parent_generation,
         tuple(fence.generation for fence in survey.fences),
-        (*map(_build_restoration, plan.choices), *plan.kept_edges),
+        (*(_build_restoration(choice, replaced_ids) for choice in plan.choices), *plan.kept_edges),
         tuple(assignment.peer.name for assignment in plan.assignments),
         any(choice.is_contested for choice in plan.choices),
         survey_time=survey_time,
+        replaced_ids=replaced_ids,
         resolved_disputes=list_dispute_ids(survey.fences),
     )
 
 
-def _build_restoration(choice: Choice) -> Restoration:
-    if (copy := choice.copy) is None or choice.rivals:
-        return Restoration(choice.interval, copy.version if copy else CopyVersion(0, 0))
-    return copy.describe_source(choice.interval)
+def _build_restoration(choice: Choice, replaced_ids: Container[GroupId] = ()) -> Restoration:
+    if (copy := choice.copy) is None:
+        return Restoration(choice.interval, CopyVersion(0, 0))
+    if copy.holder.group_id in replaced_ids and not copy.holder.is_quarantined:
+        # Its log grows until the fence arrives, and the takeover gets all of it.
+        return Restoration(choice.interval, CopyVersion(copy.version.generation + 1, 0))
+    source = copy.describe_source(choice.interval)
+    # With a lineage, a rejected rival could pass for a prefix of this log, and be deleted.
+    return replace(source, group_id=None, lineage=None) if choice.rivals else source

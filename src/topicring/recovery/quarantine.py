@@ -1,30 +1,31 @@
 """Deletes quarantined copies. `redundancy.py` decides which ones may go, and this module when."""
 
 import asyncio
-import contextlib
 import logging
+
+from msgspec.structs import replace
 
 from topicring.gossip.gossip import Gossip
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.membership.liveness import find_leaderless_ids
-from topicring.membership.quarantine_store import CopyOrigin
+from topicring.membership.quarantine_store import CopyOrigin, QuarantineStore
 from topicring.model.errors import TopicringError
-from topicring.model.ring import COPY_COUNT, PeerInfo, get_live_members
-from topicring.raft.storage.disk import CorruptDataError
+from topicring.model.ring import COPY_COUNT, get_live_members
+from topicring.raft.storage.disk import CorruptDataError, StoredReplica
 from topicring.recovery.copies import (
     describe_stored_copy,
     list_commands,
     load_quarantined_copy,
     summarize_state,
 )
-from topicring.recovery.messages import SurveyReply
+from topicring.recovery.messages import StateSummary
 from topicring.recovery.ranking import list_copies
 from topicring.recovery.redundancy import is_redundant
-from topicring.recovery.survey import SurveyedCopy, fetch_survey_reply
+from topicring.recovery.survey import SurveyedCopy, fetch_survey_replies
+from topicring.replica.commands import Write
 from topicring.replica.context import ReplicaContext
 from topicring.replica.ownership import predict_ownership
 from topicring.replica.state import RangeState
-from topicring.runtime.tasks import gather_results
 
 logger = logging.getLogger(__name__)
 
@@ -111,20 +112,7 @@ class QuarantineCleaner:
         return False
 
     async def _inspect_copy(self, name: str) -> SurveyedCopy | None:
-        """The state has no rows: a peer that lacks disk space may lack memory too."""
-        context, manifest = self._context, self._context.manifest
-        try:
-            stored = await load_quarantined_copy(context, name)
-            state = await context.runtime.run_in_worker(
-                lambda: predict_ownership(
-                    RangeState.decode_header(manifest, stored.snapshot.segments),
-                    list_commands(stored, manifest),
-                )
-            )
-        except CorruptDataError:
-            return None
-        report = describe_stored_copy(stored, context.endpoint.local)
-        return SurveyedCopy(report, summarize_state(state), is_quarantined=True)
+        return await summarize_quarantined_copy(self._context, self._store, name)
 
     async def _check_redundancy(
         self, copy: SurveyedCopy | None, origin: CopyOrigin | None, min_copy_count: int
@@ -143,14 +131,28 @@ class QuarantineCleaner:
         for fence in fences.fences:
             if any(each.group_id == copy.group_id for each in fence.restorations):
                 peers += fence.peers
-
-        async def fetch_reply(peer: PeerInfo) -> SurveyReply | None:
-            with contextlib.suppress(TopicringError):
-                return await fetch_survey_reply(self._context.endpoint, peer, fences, CALL_TIMEOUT)
-            return None
-
-        results = await gather_results(*map(fetch_reply, dict.fromkeys(peers)))
-        replies = list({reply.peer.name: reply for reply in results if reply}.values())
-        # An owner's generation may come from a recovery that this peer has missed.
-        fences.add_fences(dict.fromkeys(fence for reply in replies for fence in reply.fences))
+        replies = await fetch_survey_replies(self._context.endpoint, peers, fences, CALL_TIMEOUT)
         return is_redundant(copy, origin, fences.fences, replies, min_copy_count)
+
+
+async def summarize_quarantined_copy(
+    context: ReplicaContext, store: QuarantineStore, name: str
+) -> SurveyedCopy | None:
+    """Return None if it is corrupt. It reads no rows: a peer that lacks space may lack memory."""
+
+    def build_summary(stored: StoredReplica) -> StateSummary:
+        header = RangeState.decode_header(context.manifest, stored.snapshot.segments)
+        state = predict_ownership(header, list_commands(stored, context.manifest))
+        is_written = header.written_generation >= state.generation or any(
+            isinstance(command, Write) for _, command in list_commands(stored, context.manifest)
+        )
+        return replace(summarize_state(state), is_written=is_written)
+
+    try:
+        stored = await load_quarantined_copy(context, name)
+        summary = await context.runtime.run_in_worker(lambda: build_summary(stored))
+    except CorruptDataError:
+        return None
+    is_diverged = store.origins.get(stored.identity) is CopyOrigin.DIVERGED
+    report = replace(describe_stored_copy(stored, context.endpoint.local), is_diverged=is_diverged)
+    return SurveyedCopy(report, summary, is_quarantined=True)

@@ -1,6 +1,6 @@
 """Tells whether a peer may be on the smaller side of a partition. Pure."""
 
-from collections.abc import Container
+from collections.abc import Collection, Container
 
 from topicring.gossip.range_map import RangeMap
 from topicring.model.ring import GroupId, RangeRecord
@@ -22,3 +22,19 @@ def reaches_minority(
 
     records = range_map.get_records()
     return 2 * sum(map(is_reached, records)) <= len(records) + len(range_map.gaps)
+
+
+def may_be_cut_off(
+    range_map: RangeMap, leaderless_ids: Collection[GroupId], linked_names: Container[str]
+) -> bool:
+    """Estimate `reaches_minority` without a survey, once some range is known to be missing.
+
+    Only the first ranges of a long run are probed, so any range without a link counts too.
+    """
+    live_ids = {
+        record.group_id
+        for record in range_map.get_records()
+        if any(member.peer.name in linked_names for member in record.members)
+    }.difference(leaderless_ids)
+    is_range_missing = bool(leaderless_ids or range_map.gaps)
+    return is_range_missing and reaches_minority(range_map, live_ids, linked_names)

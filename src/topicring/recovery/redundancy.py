@@ -7,7 +7,7 @@ Survivors of one recovery order themselves by their logs and names, and each cou
 above it. So they never all give up their copies, and the best one is the last to go.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from topicring.curve.interval import Interval
 from topicring.membership.fence import Fence, Restoration
@@ -28,12 +28,7 @@ def is_redundant(
     """`fences` are in descending order of generation, and `replies` are from distinct peers."""
     if origin is CopyOrigin.DIVERGED:
         return False
-    leaders = [
-        SurveyedCopy(reply.member, reply.member.confirmed_state)
-        for reply in replies
-        if reply.member and reply.member.confirmed_state
-    ]
-    owners = [copy for copy in list_copies(leaders) if copy.interval == copy.holder.state.interval]
+    owners = list_owners(reply.member for reply in replies if reply.member)
     intervals = [*(owner.interval for owner in owners), *list_fence_intervals(fences)]
     later_logs = [owner.describe_source(owner.interval) for owner in owners]
     later_logs += (each for fence in fences for each in fence.restorations)
@@ -43,7 +38,8 @@ def is_redundant(
         owner = max(candidates, key=lambda each: each.version, default=None)
         if owner is None or owner.version.generation < copy.version.generation:
             return False
-        own, sources = copy.describe_source(part), _trace_sources(copy, owner, part, fences)
+        own = copy.describe_source(part)
+        sources = trace_sources(copy.version.generation, owner, part, fences)
         if not all(each.lineage and each.includes(own) for each in sources):
             return False
         # A generation orders the copies of two groups only if this log is no fork of its group's.
@@ -67,13 +63,19 @@ def is_redundant(
     )
 
 
-def _trace_sources(
-    copy: Copy, owner: Copy, part: Interval, fences: Sequence[Fence]
+def list_owners(members: Iterable[MemberReport]) -> list[Copy]:
+    """Return the interval that each confirmed leader among `members` owns."""
+    leaders = [SurveyedCopy(m, m.confirmed_state) for m in members if m.confirmed_state]
+    return [copy for copy in list_copies(leaders) if copy.interval == copy.holder.state.interval]
+
+
+def trace_sources(
+    generation: int, owner: Copy, part: Interval, fences: Sequence[Fence]
 ) -> list[Restoration]:
-    """Return the log of `owner`, and each one from which it has inherited `part` since `copy`."""
+    """Return the log of `owner`, and each one from which it got `part` after `generation`."""
     sources = [owner.describe_source(part)]
     for fence in fences:
-        is_inherited = copy.version.generation < fence.generation <= sources[-1].version.generation
+        is_inherited = generation < fence.generation <= sources[-1].version.generation
         if is_inherited and fence.overlaps(part):
             sources.append(fence.find_restoration(part))
     return sources

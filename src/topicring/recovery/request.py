@@ -15,6 +15,7 @@ from topicring.model.recovery import (
     TakeoverReport,
 )
 from topicring.recovery.planner import Plan
+from topicring.recovery.restoration import list_restored_copies
 from topicring.recovery.survey import Survey, SurveyedCopy
 
 
@@ -52,6 +53,11 @@ def describe_rejected_copies(plan: Plan) -> list[CopyReport]:
         for copy in choice.rivals
         if copy is not choice.copy
     ]
+
+
+def describe_restored_copies(plan: Plan) -> list[CopyReport]:
+    copies = list_restored_copies(plan.choices) if plan.replaced_groups else []
+    return [_describe_copy(interval, holder) for interval, holder in copies]
 
 
 def _describe_copy(interval: Interval, holder: SurveyedCopy) -> CopyReport:
@@ -105,8 +111,10 @@ def _find_difference(
 
 def _get_fixed_parts(request: RecoveryRequest) -> object:
     """Leave out the figures of live groups, which keep taking writes. No plan prints those."""
+    if request.restored_copies:  # Its takeovers depend on who leads, and lose nothing further.
+        return request.restored_copies, request.rejected_copies, request.replaced_groups
     takeovers = [
         each if each.is_new_group else replace(each, descriptor_count=0, last_write_time=None)
         for each in request.takeovers
     ]
-    return request.plan_id, takeovers, request.rejected_copies
+    return request.plan_id, takeovers, request.rejected_copies, request.replaced_groups

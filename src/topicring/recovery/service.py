@@ -138,7 +138,12 @@ class RecoveryService:
         version = self._context.endpoint.local.version  # Imports may come from an upgraded group.
         if replica and replica.log.last_index and not isinstance(request, ImportRequest):
             version = replica.log.latest_configuration.version
-        await self._membership.create_recovered_group(state, version, replica)
+        # The new group may lack writes of this replica, if an operator has chosen another copy.
+        is_chosen = request.fence.is_settlement or request.fence.replaced_ids
+        keeps_replica = bool(replica and replica.log.last_index) and bool(
+            is_chosen or identity != request.identity
+        )
+        await self._membership.create_recovered_group(state, version, replica, keeps_replica)
 
     async def _perform_takeover(
         self, request: messages.TakeoverRequest, commit_command: CommandSink

@@ -91,18 +91,30 @@ async def fetch_survey_reply(
     return await endpoint.call(peer, SURVEY_PEER, SurveyRequest(fences.fences, None), timeout)
 
 
+async def fetch_survey_replies(
+    endpoint: Endpoint, peers: Iterable[PeerInfo], fences: FenceSet, timeout: float
+) -> list[SurveyReply]:
+    """Survey `peers` at once, learn their fences, and return one reply for each name."""
+
+    async def fetch_reply(peer: PeerInfo) -> SurveyReply | None:
+        with contextlib.suppress(TopicringError):
+            return await fetch_survey_reply(endpoint, peer, fences, timeout)
+        return None
+
+    results = await gather_results(*map(fetch_reply, dict.fromkeys(peers)))
+    replies = list({reply.peer.name: reply for reply in results if reply}.values())
+    # An owner's generation may come from a recovery that this peer has missed.
+    fences.add_fences(dict.fromkeys(fence for reply in replies for fence in reply.fences))
+    return replies
+
+
 async def find_moved_peers(endpoint: Endpoint, survey: Survey, fences: FenceSet) -> list[PeerInfo]:
     """Return the unreachable peers of `survey` that a surveyed peer now knows at a new address."""
-
-    async def fetch_known_peers(reply: SurveyReply) -> list[PeerInfo]:
-        with contextlib.suppress(TopicringError):
-            reply = await fetch_survey_reply(endpoint, reply.peer, fences, SURVEY_TIMEOUT)
-        return reply.known_peers
-
     names = {peer.name for peer in survey.unreachable_peers}
     called = {(peer.name, peer.address) for peer in survey.unreachable_peers}
-    results = await gather_results(*map(fetch_known_peers, survey.replies.values()))
-    peers = dict.fromkeys(peer for known_peers in results for peer in known_peers)
+    surveyed = (reply.peer for reply in survey.replies.values())
+    replies = await fetch_survey_replies(endpoint, surveyed, fences, SURVEY_TIMEOUT)
+    peers = dict.fromkeys(peer for reply in replies for peer in reply.known_peers)
     return [
         peer for peer in peers if peer.name in names and (peer.name, peer.address) not in called
     ]

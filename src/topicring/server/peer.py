@@ -21,8 +21,10 @@ from topicring.raft.core.timing import Timing
 from topicring.raft.driver.router import LogRouter
 from topicring.raft.storage.disk import Disk
 from topicring.recovery.election import ConfirmedElection
+from topicring.recovery.lost_copies import LostCopyMonitor
 from topicring.recovery.procedure import RecoveryProcedure
 from topicring.recovery.quarantine import QuarantineCleaner
+from topicring.recovery.reach import may_be_cut_off
 from topicring.recovery.service import RecoveryService
 from topicring.replica.context import Counters, ReplicaContext
 from topicring.replica.handoff.service import HandoffService
@@ -88,6 +90,7 @@ class Peer:
         self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)
         self.election = ConfirmedElection(endpoint, self.membership)
         self._cleaner = QuarantineCleaner(self._context, self.gossip, self.membership)
+        self._lost_copies = LostCopyMonitor(self._context, self.gossip, self.membership)
         self.doctor = Doctor(self._context, self.membership, self.get_status)
         HandoffService(self._context, replicas, self.membership.fences.covers_handoff)
         RecoveryService(self._context, self.gossip.range_map, self.membership)
@@ -105,6 +108,7 @@ class Peer:
         self.coordinator.start()
         self._tasks.spawn(self._link_maintainer.run())
         self._tasks.spawn(self._cleaner.run())
+        self._tasks.spawn(self._lost_copies.run())
         self._tasks.spawn(report_read_problems(self.get_status))
 
     async def stop(self) -> None:
@@ -132,6 +136,15 @@ class Peer:
         if fenced := self.membership.fenced_replica:  # Its group may have no member that probes.
             group_ids.add(fenced.identity.group_id)
         return group_ids
+
+    def may_be_cut_off(self) -> bool:
+        """Return whether this peer reaches at most half of the ranges, and no fence explains it."""
+        endpoint, membership = self.endpoint, self.membership
+        if endpoint.ring_id is None or membership.fenced_replica or membership.fences.is_disputed:
+            return False
+        peers = (peer for peer in endpoint.get_connected_peers() if not endpoint.is_suspected(peer))
+        names = {endpoint.local.name, *(peer.name for peer in peers)}
+        return may_be_cut_off(self.gossip.range_map, self.find_leaderless_ids(), names)
 
     def apply_logged_members(self, record: RangeRecord) -> RangeRecord:
         """For display only. Without a leader, a restarted member has applied only a checkpoint."""
@@ -188,6 +201,7 @@ class Peer:
         messages = {cause: get_message() for cause, get_message in self.process_warnings.items()}
         messages["no_fitting_range"] = self.membership.get_capacity_warning()
         messages["quarantined_copy"] = self._cleaner.get_warning()
+        messages["lost_writes"] = self._lost_copies.get_warning()
         if duplicate := self.membership.get_duplicate_error():
             messages["duplicate_name"] = str(duplicate)
         if replica := self.membership.replica:

@@ -2,8 +2,11 @@
 
 from typing import Any
 
+import msgspec
+from msgspec.structs import astuple
+
 from topicring.model.errors import InvalidRequestError
-from topicring.model.recovery import RecoveryReport
+from topicring.model.recovery import RecoveryOptions, RecoveryReport
 from topicring.recovery.procedure import RecoveryProcedure
 from topicring.server.control import CommandHandler
 from topicring.trust.recovery_grant import verify_grant
@@ -14,21 +17,24 @@ def create_recovery_handlers(
     procedure: RecoveryProcedure, verifier: TokenVerifier
 ) -> dict[str, CommandHandler]:
     async def plan_recovery(arguments: dict[str, Any]) -> RecoveryReport:
-        return await procedure.preview_recovery(
-            arguments.get("keep", "").split(), arguments.get("give_up", "").split()
-        )
+        return await procedure.preview_recovery(_read_options(arguments))
 
     async def execute_grant(arguments: dict[str, Any]) -> RecoveryReport:
         grant = verify_grant(arguments.get("grant", ""), verifier.roots)
-        for option, granted_names in (
-            ("keep", grant.request.kept_peers),
-            ("give_up", grant.request.running_peers),
-        ):
-            if names := set(arguments.get(option, "").split()) - set(granted_names):
+        given, granted = astuple(_read_options(arguments)), astuple(grant.request.options)
+        for values, granted_values in zip(given, granted, strict=True):
+            if missing := set(values) - set(granted_values):
                 raise InvalidRequestError(
-                    f"nothing was done: the grant lacks --{option.replace('_', '-')} "
-                    f"{min(names)}; pass that option to `topicring recover --request FILE`"
+                    f"nothing was done: the grant lacks the option for {min(missing)!r}; pass it "
+                    "to `topicring recover --request FILE`, and get a new grant"
                 )
         return await procedure.recover_ranges(grant)
 
     return {"plan-recovery": plan_recovery, "execute-grant": execute_grant}
+
+
+def _read_options(arguments: dict[str, Any]) -> RecoveryOptions:
+    try:
+        return msgspec.convert(arguments.get("options", {}), RecoveryOptions)
+    except msgspec.ValidationError as error:
+        raise InvalidRequestError(f"invalid options: {error}") from error

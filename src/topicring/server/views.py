@@ -88,6 +88,7 @@ def describe_status(peer: Peer, pss_bytes: int | None, mean_fanout: float | None
         version=RELEASE_VERSION,
         revoked=status.is_revoked,
         refused_links=status.refusals,
+        may_be_cut_off=peer.may_be_cut_off(),
         certificate_expires_at=status.certificate_expiries.get("peer"),
         https_certificate_expires_at=status.certificate_expiries.get("https"),
         warnings=list(status.warnings),

@@ -10,7 +10,7 @@ from tests.unit.recovery.support import HIGH, LOW, PEERS, build_copy, build_repl
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.fence import Fence
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
-from topicring.model.recovery import RecoveryGrant
+from topicring.model.recovery import RecoveryGrant, RecoveryOptions
 from topicring.recovery import procedure
 from topicring.recovery.messages import SURVEY_PEER, Import
 from topicring.recovery.planner import Assignment
@@ -42,7 +42,7 @@ class FakeRing:
 
     async def execute_plan(self):
         """Return the peers that got a takeover, or none if the plan was found to have changed."""
-        report = await self.procedure.preview_recovery()
+        report = await self.procedure.preview_recovery(RecoveryOptions())
         try:
             await self.procedure.recover_ranges(RecoveryGrant(report.build_request(), 0.0))
         except UnavailableError as error:
@@ -125,13 +125,13 @@ async def test_survey_is_repeated_if_it_finds_a_new_fence(ring):
         ring.survey,
         dataclasses.replace(ring.survey, fences=[fence]),
     ]
-    survey, _ = await ring.procedure._create_plan(None, ())
+    survey, _ = await ring.procedure._create_plan(None, RecoveryOptions())
     assert survey.fences == [fence]
 
 
 async def test_fence_names_every_peer_that_may_hold_a_fenced_copy(ring):
     await ring.execute_plan()
-    [fence] = ring.fences.add_fences.call_args.args[0]
+    [fence] = (f for call in ring.fences.add_fences.call_args_list for f in call.args[0])
     assert {peer.name for peer in fence.peers} == {"a", "b"}
 
 

@@ -1,0 +1,120 @@
+"""Finds the quarantined copies with writes that their range lacks, and plans their return. Pure."""
+
+import dataclasses
+from collections.abc import Collection, Iterable, Iterator, Sequence
+
+from msgspec.structs import replace
+
+from topicring.curve.interval import Interval
+from topicring.gossip.range_map import Route
+from topicring.membership.fence import Fence, Restoration
+from topicring.model.errors import InvalidRequestError, UnavailableError
+from topicring.model.ring import PeerInfo
+from topicring.raft.core import rules
+from topicring.recovery.messages import SurveyReply
+from topicring.recovery.planner import Plan, plan_recovery
+from topicring.recovery.ranking import (
+    Choice,
+    Copy,
+    list_copies,
+    list_fence_intervals,
+    split_interval,
+)
+from topicring.recovery.redundancy import list_owners, trace_sources
+from topicring.recovery.survey import Survey, SurveyedCopy, SurveyedGroup
+
+
+def find_lost_copies(
+    holders: Sequence[SurveyedCopy], owners: Sequence[Copy], fences: Sequence[Fence]
+) -> Iterator[Choice]:
+    """Yield each part of the keys of `owners`, with the best copy that has writes which it lacks.
+
+    The members of one group in `holders` must be in descending order of their logs.
+    """
+    copies = list(list_copies(holders))
+    intervals = [*(copy.interval for copy in copies), *list_fence_intervals(fences)]
+    for owner in owners:
+        for part in split_interval(owner.interval, intervals):
+            candidates = (c for c in copies if c.interval.covers(part))
+            lost = (c for c in candidates if _has_lost_writes(c, owner, part, fences))
+            yield Choice(part, max(lost, key=lambda copy: copy.version, default=None))
+
+
+def _has_lost_writes(copy: Copy, owner: Copy, part: Interval, fences: Sequence[Fence]) -> bool:
+    """A copy may not know that its last writes were acknowledged, so each one counts."""
+    own = copy.describe_source(part)
+    for fence in fences:
+        is_origin = fence.generation == copy.version.generation and fence.overlaps(part)
+        if is_origin and not copy.holder.state.is_written:
+            own = fence.find_restoration(part)  # It has only what it was founded on.
+    sources = trace_sources(own.version.generation, owner, part, fences)
+    if copy.holder.member.is_diverged:  # A later position of its group does not include it.
+        logs = {(each.version.generation, each.position) for each in sources}
+        return (own.version.generation, own.position) not in logs
+    return not all(_includes(source, own) for source in sources)
+
+
+def _includes(source: Restoration, own: Restoration) -> bool:
+    """Like `Restoration.includes`, but also for a copy that `--keep` chose: it has no lineage."""
+    is_same_generation = source.version.generation == own.version.generation
+    if is_same_generation and None in (source.lineage, own.lineage):
+        is_same_log = (source.recovery_id, source.position[0]) == (own.recovery_id, own.position[0])
+        return is_same_log and own.position <= source.position
+    return source.includes(own)
+
+
+def plan_restoration(
+    survey: Survey, routes: Sequence[Route], local: PeerInfo, group_ids: Collection[str]
+) -> Plan:
+    """Revert the keys whose owners lack writes of the quarantined copies of `group_ids`.
+
+    Those owners are replaced. Their other keys continue from their leaders' copies.
+    """
+    if plan_recovery(survey, routes, local).assignments:
+        raise UnavailableError(
+            "nothing was done: some range has no leader; first run `topicring recover` without "
+            "--restore"
+        )
+    holders = [c for c in survey.copies if c.is_quarantined and f"{c.group_id:016x}" in group_ids]
+    choices: list[Choice] = []
+    replaced: list[SurveyedGroup] = []
+    for group in survey.groups:
+        for owner in list_owners([group.best]):
+            parts = list(find_lost_copies(holders, [owner], survey.fences))
+            if any(part.copy for part in parts):
+                replaced.append(group)
+                choices += (part if part.copy else part._replace(copy=owner) for part in parts)
+    found_ids = {f"{holder.group_id:016x}" for _, holder in list_restored_copies(choices)}
+    if missing_ids := set(group_ids) - found_ids:
+        raise InvalidRequestError(
+            f"nothing to restore: no reachable quarantined copy of group {min(missing_ids)!r} "
+            "has writes that its range lacks"
+        )
+    if busy := next((g for g in replaced if g.state.outgoing or g.state.incoming), None):
+        raise UnavailableError(f"group {busy.id:016x} is in a handoff; retry once that has ended")
+    groups = [
+        SurveyedGroup(replace(g.best, confirmed_state=None), g.state) if g in replaced else g
+        for g in survey.groups
+    ]
+    choices.sort(key=lambda choice: choice.interval)
+    plan = plan_recovery(
+        dataclasses.replace(survey, groups=groups), routes, local, fixed_choices=choices
+    )
+    return replace(plan, replaced_groups=replaced)
+
+
+def list_restored_copies(choices: Sequence[Choice]) -> list[tuple[Interval, SurveyedCopy]]:
+    holders = ((choice.interval, choice.copy.holder) for choice in choices if choice.copy)
+    return [(interval, holder) for interval, holder in holders if holder.is_quarantined]
+
+
+def has_all_entries(group: SurveyedGroup, replies: Iterable[SurveyReply]) -> bool:
+    """Return whether a majority of `group` is fenced, and its surveyed leader has the best log."""
+    members = [r.member for r in replies if r.member and r.member.identity.group_id == group.id]
+    leader = next((each for each in members if each.identity == group.best.identity), None)
+    fenced_ids = {member.identity.member_id for member in members if member.is_fenced}
+    return (
+        leader is not None
+        and rules.has_quorum(leader.configuration, fenced_ids)
+        and all(member.last_position <= leader.last_position for member in members)
+    )

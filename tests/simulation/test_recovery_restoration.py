@@ -1,0 +1,191 @@
+"""`status` names a quarantined copy with lost writes, and `recover --restore` reverts to it."""
+
+import asyncio
+import re
+
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.dispute_support import check_dispute, keep_side
+from tests.simulation.network import Partition
+from tests.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
+from tests.simulation.recovery_operator import execute_plan, preview_recovery
+from topicring.model.errors import InvalidRequestError, UnavailableError
+from topicring.raft.core.errors import StateRollbackError
+from topicring.recovery.lost_copies import CHECK_PERIOD
+
+
+@pytest.fixture(params=[0, 1])
+def harness(request, monkeypatch):
+    harness = RecoveryHarness(request.param, monkeypatch)
+    # The monitor takes the return of an old copy for a violation.
+    harness.exchange.monitor.observe_replica = lambda _: None
+    return harness
+
+
+async def collect_notices(harness):
+    """Return the names of the peers that advise `--restore`, by its group."""
+    await harness.wait_until(lambda: all(n.is_ready for n in harness.exchange.nodes.values()))
+    await asyncio.sleep(3 * CHECK_PERIOD)
+    notices = {}
+    for node in harness.exchange.nodes.values():
+        for group in re.findall(r"--restore (\w+)", " ".join(node.peer.get_status().warnings)):
+            notices.setdefault(group, set()).add(node.name)
+    return notices
+
+
+def format_group(node):
+    return f"{node.stored_identity.group_id:016x}"
+
+
+async def return_after_recovery(harness, operator, stopped):
+    """Recover without `stopped`, and start them once they could not dispute it any more."""
+    harness.destroy_nodes(stopped)
+    await asyncio.sleep(70)
+    if not operator.is_running:
+        operator.start()
+    await harness.recover_ranges(operator)
+    harness.restore_nodes(stopped)
+
+
+async def revert_to_stale_copy(harness):
+    """Return the nodes, their first group, and its keys, of which the ring now lacks 50."""
+    [nodes] = await harness.start_groups(1)
+    stale, *stopped = nodes = sort_leader_last(nodes)
+    group = format_group(stale)
+    stale.kill()
+    await harness.register_rows(50)
+    await asyncio.sleep(2)
+    expected_keys = get_keys(stopped[-1])
+    await return_after_recovery(harness, stale, stopped)
+    assert await collect_notices(harness) == {group: {node.name for node in stopped}}
+    assert len(harness.list_stored_keys()) == len(expected_keys) - 50
+    return nodes, group, expected_keys
+
+
+async def restore_group(node, group):
+    report = await preview_recovery(node, restored_groups=[group])
+    await execute_plan(node, report)
+    return report
+
+
+def test_a_mistaken_recovery_is_undone(harness):
+    @harness.run_test
+    async def run_steps():
+        (operator, *_), group, expected_keys = await revert_to_stale_copy(harness)
+        serving_group = format_group(operator)
+        report = await restore_group(operator, group)
+        assert report.replaced_groups == {serving_group: "[0, end)"}
+        assert [copy.descriptor_count for copy in report.restored_copies] == [len(expected_keys)]
+        assert await collect_notices(harness) == {}
+        assert harness.list_stored_keys() == expected_keys
+        with pytest.raises(InvalidRequestError, match="nothing to restore"):
+            await restore_group(operator, group)
+
+
+def test_every_copy_of_the_replaced_group_is_quarantined_and_can_be_restored(harness):
+    @harness.run_test
+    async def run_steps():
+        nodes, group, _ = await revert_to_stale_copy(harness)
+        await harness.register_rows(7)
+        await asyncio.sleep(2)
+        serving_group, serving_keys = format_group(nodes[0]), harness.list_stored_keys()
+        await restore_group(nodes[0], group)
+        assert await collect_notices(harness) == {serving_group: {node.name for node in nodes}}
+        await restore_group(nodes[0], serving_group)
+        notices = await collect_notices(harness)
+        assert group in notices and serving_group not in notices
+        assert harness.list_stored_keys() == serving_keys
+
+
+def test_a_grant_must_name_the_serving_group_and_the_restored_copy(harness):
+    @harness.run_test
+    async def run_steps():
+        (operator, *_), group, _ = await revert_to_stale_copy(harness)
+        report = await preview_recovery(operator, restored_groups=[group])
+        [copy] = report.restored_copies
+        for edit in (
+            {"replaced_groups": {}},
+            {"restored_copies": []},
+            {"restored_copies": [replace(copy, descriptor_count=1000)]},
+        ):
+            with pytest.raises(UnavailableError, match="has changed since the survey"):
+                await execute_plan(operator, replace(report, **edit))
+        assert len(operator.peer.membership.fences.fences) == 1
+
+
+def test_the_other_keys_of_the_replaced_group_keep_their_writes_under_load(harness):
+    @harness.run_test
+    async def run_steps():
+        stopped, neighbours = await harness.start_groups(2)
+        group, kept_interval = format_group(stopped[0]), neighbours[0].replica.state.interval
+        expected_keys = set(harness.list_stored_keys())
+        await return_after_recovery(harness, neighbours[0], stopped)
+        assert await collect_notices(harness) == {group: {node.name for node in stopped}}
+
+        restoration = asyncio.ensure_future(restore_group(neighbours[0], group))
+        row_count = len(expected_keys)
+        while not restoration.done():
+            request = harness.create_registration(1)
+            key = request.writes[0].key
+            if key in kept_interval and await harness.client.send_write(request):
+                expected_keys.add(key)
+        await restoration
+        assert group not in await collect_notices(harness)
+        assert len(expected_keys) > row_count
+        assert expected_keys <= set(harness.list_stored_keys())
+
+
+@pytest.mark.parametrize("is_choice_wrong", [False, True])
+def test_only_the_rejected_side_of_a_dispute_is_named_and_it_can_be_restored(
+    harness, is_choice_wrong
+):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        isolated, *others = nodes = sort_leader_last(nodes)
+        group, partition = format_group(isolated), Partition(frozenset([isolated.name]))
+        harness.exchange.fabric.add_partition(partition)
+        await harness.recover_ranges(isolated)
+        assert await harness.client.send_write(harness.create_registration(50), node=others[-1])
+        await asyncio.sleep(2)
+        expected_keys = get_keys(others[-1])
+        harness.exchange.fabric.remove_partition(partition)
+        await check_dispute(nodes)
+        await keep_side(isolated, isolated if is_choice_wrong else others[-1])
+        if is_choice_wrong:
+            assert await collect_notices(harness) == {group: {node.name for node in others}}
+            await restore_group(isolated, group)
+            assert group not in await collect_notices(harness)
+        else:
+            assert await collect_notices(harness) == {}
+        assert harness.list_stored_keys() == expected_keys
+
+
+def test_a_recovery_that_lost_nothing_leaves_nothing_to_restore(harness):
+    @harness.run_test
+    async def run_steps():
+        [(operator, *stopped)] = await harness.start_groups(1)
+        group = format_group(operator)
+        await return_after_recovery(harness, operator, stopped)
+        assert await collect_notices(harness) == {}
+        assert all(node.drive.image.quarantined for node in stopped)
+        with pytest.raises(InvalidRequestError, match="nothing to restore"):
+            await restore_group(operator, group)
+
+
+def test_a_copy_whose_committed_entries_a_leader_lacked_is_named_until_it_is_restored(harness):
+    @harness.run_test
+    async def run_steps():
+        [[node, *_]] = map(sort_leader_last, await harness.start_groups(1))
+        group, expected_keys = format_group(node), get_keys(node)
+        node.peer.membership.current.end_membership(
+            StateRollbackError(node.replica.log.last_position)
+        )
+        assert await collect_notices(harness) == {group: {node.name}}
+        await harness.register_rows(7)
+        await restore_group(node, group)
+        await collect_notices(harness)
+        [notice] = node.peer.get_status().warnings
+        assert "quarantine-2" in notice and "quarantine-1" not in notice
+        assert harness.list_stored_keys() == expected_keys
