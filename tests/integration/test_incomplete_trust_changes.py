@@ -3,6 +3,8 @@
 import random
 import shutil
 
+from click.testing import CliRunner
+
 from tests.integration.test_cluster_commands import (
     fetch_status,
     is_ready,
@@ -16,9 +18,12 @@ from tests.integration.test_second_ring import (
     start_peers,
 )
 from tests.integration.test_trust_changes import run_command
+from tests.unit.trust.retirements import remove_retirement_list
 from tests.unit.trust.test_institutions import create_institution
 from topicring import Client, LocalCluster
 from topicring.cli import trust_session
+from topicring.cli.main import main
+from topicring.trust import replacement
 from topicring.trust.authority import Authority
 
 
@@ -108,3 +113,25 @@ def test_peer_without_a_group_is_confirmed_by_a_leader_that_it_reaches(monkeypat
         kill_peers(cluster, members)
         monkeypatch.setattr(trust_session, "_CONFIRMATION_TIMEOUT", 0.5)
         assert "--unconfirmed" in run_command(directory, groupless, "revoke", expected_exit_code=1)
+
+
+def test_status_demands_a_replacement_after_a_retirement_without_a_list(monkeypatch):
+    retire_root = replacement.retire_root
+
+    def retire_without_list(authority):
+        retire_root(authority)
+        remove_retirement_list(authority)
+
+    with LocalCluster(peers=3) as cluster:
+        directory, peer = cluster.exchange_dir, cluster.peers[0]
+
+        def replace_root():
+            run_command(directory, peer, "replace-root")
+            run_command(directory, peer, "replace-root", "--finish", "--force")
+            return CliRunner().invoke(main, ["status", "--url", peer.url]).stdout
+
+        with monkeypatch.context() as patch:
+            patch.setattr(replacement, "retire_root", retire_without_list)
+            assert "must run `topicring replace-root`" in replace_root()
+        status = replace_root()
+        assert peer.name in status and "replace-root" not in status

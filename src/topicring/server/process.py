@@ -190,6 +190,7 @@ class _PeerProcess:
         peer.process_warnings["logging"] = self._standard_error.describe_losses
         verifier = contexts.credentials.create_token_verifier()
         renewals = RenewalService(contexts, verifier, network, peer.endpoint, peer.gossip)
+        peer.process_warnings["retired_key"] = renewals.get_retired_key_warning
         RevocationEnforcer(verifier, peer.endpoint, peer.gossip)
         try:
             await _start_listener(peer.start, f"the peer on {settings.peer_listen_address}")
