@@ -7,6 +7,7 @@ import click
 
 from tests.simulation.campaign import run_campaign
 from tests.simulation.faults import FAULT_NAMES, ISOLATED_FAULTS
+from tests.simulation.mistaken_recovery import MISTAKEN_RECOVERY
 from tests.simulation.recoveries import RECOVERY_FAULTS
 from tests.simulation.rollbacks import ROLLBACK_FAULTS
 from tests.simulation.run import run_scenario
@@ -51,7 +52,9 @@ def run_seed(overrides, is_logging, seed):
 @click.option("--extra-faults", callback=parse_faults, help="Faults to add to the seed's own.")
 @click.option("--isolated-faults", callback=parse_faults, help="One runs alone, at the end.")
 @click.option(
-    "--recovery-fault", type=click.Choice([*RECOVERY_FAULTS, *ROLLBACK_FAULTS]), help="Runs last."
+    "--recovery-fault",
+    type=click.Choice([*RECOVERY_FAULTS, *ROLLBACK_FAULTS, MISTAKEN_RECOVERY]),
+    help="Runs last.",
 )
 def main(seeds, job_count, is_logging, **options):
     """Simulate an exchange under faults. The seed determines each option that is not given."""

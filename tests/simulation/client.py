@@ -52,6 +52,7 @@ class CheckedClient:
     def __init__(self, exchange):
         self.history = History(exchange.manifest.dimensions, exchange.manifest.metric)
         self.origins = {}  # The (publisher, source) of each key.
+        self.excluded_nodes = ()  # No request goes through them.
         self._exchange = exchange
         self._rng = exchange.scheduler.create_rng("client")
         self._source_deletions = []  # Once for each attempt in flight.
@@ -314,7 +315,8 @@ class CheckedClient:
         return reply
 
     def _choose_node(self):
-        candidates = self._rng.choices(list(self._exchange.nodes.values()), k=3)
+        nodes = [node for node in self._exchange.nodes.values() if node not in self.excluded_nodes]
+        candidates = self._rng.choices(nodes, k=3)
         return next((node for node in candidates if node.peer is not None), candidates[0])
 
     def _generate_request_id(self):

@@ -32,6 +32,7 @@ class OwnershipMonitor:
     def __init__(self):
         self.groups = {}
         self._fenced_ids = set()
+        self.is_suspended = False  # While two sides of a partition own the same keys.
         self.is_fault_model_exceeded = False  # Then a group of any size may need `recover`.
         self._recovering_intervals = []  # Of fenced groups, until all keys have owners again.
         self.handoff_listeners = []  # Called with the group id at each step of a handoff.
@@ -51,7 +52,7 @@ class OwnershipMonitor:
     def observe_replica(self, replica):
         log, state = replica.log, replica.state
         group_id = log.identity.group_id
-        if group_id in self._fenced_ids:
+        if self.is_suspended or group_id in self._fenced_ids:
             return
         previous = self.groups.get(group_id)
         if previous is not None and (fork_index := _find_fork_index(previous, log)) is not None:
@@ -89,6 +90,12 @@ class OwnershipMonitor:
         self._fenced_ids.add(group_id)
         if (view := self.groups.pop(group_id, None)) and view.state.interval:
             self._recovering_intervals.append(view.state.interval)
+
+    def resume(self, replicas):
+        """End `is_suspended`, and start again from the `replicas` of a converged ring."""
+        self.is_suspended, self.groups = False, {}
+        for replica in replicas:
+            self.observe_replica(replica)
 
     def get_owning_states(self):
         return [view.state for view in self.groups.values() if view.state.interval is not None]

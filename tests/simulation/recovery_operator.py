@@ -68,12 +68,12 @@ def _is_ring_waiting(exchange):
     return all(log.is_suspended and log.identity.group_id in waiting_ids for log in logs)
 
 
-async def recover_ranges(exchange, node, kept_names=()):
+async def recover_ranges(exchange, node, kept_names=(), allows_empty=False):
     for _ in range(_MAX_ATTEMPTS):
         await asyncio.sleep(_RETRY_DELAY)
         try:
             report = await preview_recovery(node, kept_names)
-            if any(takeover.empty_ranges for takeover in report.takeovers):
+            if not allows_empty and any(takeover.empty_ranges for takeover in report.takeovers):
                 raise UnavailableError(f"no copy was found: {report}")
             if report.takeovers:
                 await execute_plan(node, report)

@@ -14,6 +14,7 @@ from tests.simulation.exchange import Exchange
 from tests.simulation.injector import FaultInjector
 from tests.simulation.invariants import check_rollback, check_stored_rows
 from tests.simulation.logs import capture_logs
+from tests.simulation.mistaken_recovery import MISTAKEN_RECOVERY, run_mistaken_recovery
 from tests.simulation.random_balancer import patch_balancer
 from tests.simulation.recoveries import run_recovery_fault
 from tests.simulation.recovery_operator import recover_blocked_groups
@@ -124,6 +125,8 @@ async def apply_load(exchange):
         await exchange.wait_until_converged()
     if exchange.scenario.recovery_fault in ROLLBACK_FAULTS:
         await run_rollback_fault(exchange, workload)
+    elif exchange.scenario.recovery_fault == MISTAKEN_RECOVERY:
+        await run_mistaken_recovery(exchange, workload)
     elif exchange.scenario.recovery_fault:
         await run_recovery_fault(exchange, workload)
     await workload.check_service()
@@ -134,6 +137,8 @@ async def apply_load(exchange):
 async def _audit_groups(monitor, history):
     for audit_index in itertools.count():
         await asyncio.sleep(_AUDIT_INTERVAL)
+        if monitor.is_suspended:
+            continue
         monitor.check_coverage()
         states = monitor.get_owning_states()
         if states:

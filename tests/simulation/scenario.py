@@ -4,6 +4,7 @@ import random
 from dataclasses import dataclass, replace
 
 from tests.simulation.faults import DEFAULT_FAULTS, ISOLATED_FAULTS
+from tests.simulation.mistaken_recovery import MISTAKEN_RECOVERY
 from tests.simulation.recoveries import RECOVERY_FAULTS
 from tests.simulation.rollbacks import ROLLBACK_FAULTS
 
@@ -71,7 +72,7 @@ def generate_scenario(seed, extra_faults=(), **overrides):
         isolated_faults=ISOLATED_FAULTS,
         update_share=0.1,
         recovery_fault=random.Random(f"{seed}/recovery").choice(
-            (*RECOVERY_FAULTS, *ROLLBACK_FAULTS, *[None] * 5)
+            (*RECOVERY_FAULTS, *ROLLBACK_FAULTS, MISTAKEN_RECOVERY, *[None] * 4)
         ),
     )
     if "faults" in overrides:

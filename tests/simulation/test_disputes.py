@@ -182,6 +182,29 @@ def test_kept_side_includes_the_writes_of_members_that_have_quarantined_their_co
         await harness.check_nothing_is_lost()
 
 
+def test_restarts_widen_no_dispute_to_keys_that_a_group_has_given_away(harness):
+    @harness.run_test
+    async def run_steps():
+        groups = await harness.start_groups(3)
+        [serving] = (nodes for nodes in groups if harness.exchange.nodes["p0"] in nodes)
+        others = [node for nodes in groups for node in nodes if nodes is not serving]
+        interval = serving[0].replica.state.interval
+        with cut_off(harness, serving):
+            await harness.recover_ranges(others[0])
+            await asyncio.sleep(5)
+            request = harness.create_registration(50)
+            await harness.client.send_write(request, 2.0, serving[0])
+            restart_nodes(serving)  # Their checkpoints predate the splits.
+        await check_dispute(serving)
+        assert get_fences(others[0]).list_disputed_intervals() == [interval]
+        restart_nodes(unaffected := [node for node in others if node.replica])
+        await asyncio.sleep(30)
+        assert unaffected and all(node.replica.log.is_current() for node in unaffected)
+        await keep_side(others[0], serving[0])
+        harness.is_balancing = True
+        await harness.check_nothing_is_lost()
+
+
 def test_dispute_that_arrives_after_its_resolution_stops_nothing(harness):
     @harness.run_test
     async def run_steps():

@@ -6,18 +6,16 @@ from dataclasses import replace
 import pytest
 
 from tests.open_bugs import mark_open_bug
+from tests.simulation.dispute_support import check_dispute, keep_side
 from tests.simulation.election_operator import confirm_election
+from tests.simulation.history import ViolationError
 from tests.simulation.network import Partition
-from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, sort_leader_last
+from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
+from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import UnavailableError
 
 # ruff: noqa: F811
-
-_IS_UNDETECTABLE = mark_open_bug(
-    "a voter that ran throughout cannot tell a recovering minority from a stopped one",
-    match="is missing in a read",
-)
 
 
 @pytest.mark.parametrize(
@@ -26,10 +24,8 @@ _IS_UNDETECTABLE = mark_open_bug(
         ("kill", "kill", "kill"),
         ("pause", "pause", "pause"),
         ("kill", "kill", "pause"),
-        pytest.param((None, None, None), marks=_IS_UNDETECTABLE),
-        pytest.param(("kill", "kill", None), marks=_IS_UNDETECTABLE),
     ],
-    ids=["restarted", "paused", "paused leader", "only partitioned", "one partitioned"],
+    ids=["restarted", "paused", "paused leader"],
 )
 def test_a_majority_that_missed_a_recovery_neither_answers_nor_acknowledges(harness, faults):
     @harness.run_test
@@ -239,21 +235,61 @@ def test_a_majority_that_was_paused_while_its_disks_had_failed_is_checked(harnes
         await harness.check_nothing_is_lost()
 
 
-@mark_open_bug("it equals a restart of the only running group", match="is missing in a read")
-def test_a_whole_group_that_returns_behind_a_partition_gives_no_stale_answer(harness):
+async def check_stale_side_until_contact(harness, founder, stale_nodes, interval, partition):
+    """The stale side misses a new write, and takes its own. At first contact, both sides stop."""
+    registration = harness.create_registration(20)
+    assert await harness.client.send_write(registration, node=founder)
+    key = next(write.key for write in registration.writes if write.key in interval)
+    for node in stale_nodes:
+        node.start()
+    await asyncio.sleep(LEADER_LOSS_DELAY)
+    with pytest.raises(ViolationError, match="is missing in a read"):
+        await harness.client.get_descriptor(key, node=stale_nodes[0])
+    await harness.client.send_write(harness.create_registration(20), 2.0, stale_nodes[0])
+    expected_keys = get_keys(sort_leader_last(stale_nodes)[-1])
+    assert key not in expected_keys
+
+    harness.exchange.fabric.remove_partition(partition)
+    await check_dispute([founder, *stale_nodes])
+    for node in (founder, stale_nodes[0]):
+        assert await harness.client.get_descriptor(key, node=node) is None
+    await keep_side(founder, stale_nodes[0])
+    harness.is_balancing = True
+    await harness.wait_until_settled()
+    assert [key for key in harness.list_stored_keys() if key in interval] == expected_keys
+
+
+@pytest.mark.parametrize("killed_count", [0, 2], ids=["only partitioned", "one partitioned"])
+def test_a_partitioned_majority_serves_old_data_until_the_first_contact(harness, killed_count):
+    """A voter that ran throughout cannot tell a recovering minority from a stopped one."""
+
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        survivor, _, *majority = sort_leader_last(nodes)
+        harness.exchange.monitor.observe_replica = lambda _: None
+        partition = Partition(frozenset(node.name for node in majority))
+        harness.exchange.fabric.add_partition(partition)
+        for node in majority[:killed_count]:
+            node.kill()
+        await harness.recover_ranges(survivor)
+        [spare] = harness.add_nodes(1)
+        await harness.wait_until(lambda: spare.is_ready)
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        await check_stale_side_until_contact(harness, survivor, majority, KEY_SPACE, partition)
+
+
+def test_a_whole_group_behind_a_partition_serves_old_data_until_the_first_contact(harness):
+    """To its members, that equals a restart of the only running group."""
+
     @harness.run_test
     async def run_steps():
         nodes, others = await harness.start_groups(2)
         harness.exchange.monitor.observe_replica = lambda _: None
         interval = nodes[0].replica.state.interval
-        with harness.refuse_connections(nodes):
-            for node in nodes:
-                node.kill()
-            await harness.recover_ranges(others[0])
-            registration = harness.create_registration(20)
-            assert await harness.client.send_write(registration, node=others[0])
-            key = next(each.key for each in registration.writes if each.key in interval)
-            for node in nodes:
-                node.start()
-            await asyncio.sleep(LEADER_LOSS_DELAY)
-            await harness.client.get_descriptor(key, node=nodes[0])
+        partition = Partition(frozenset(node.name for node in nodes))
+        harness.exchange.fabric.add_partition(partition)
+        for node in nodes:
+            node.kill()
+        await harness.recover_ranges(others[0])
+        await check_stale_side_until_contact(harness, others[0], nodes, interval, partition)

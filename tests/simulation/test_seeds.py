@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.faults import DEFAULT_FAULTS
+from tests.simulation.mistaken_recovery import MISTAKEN_RECOVERY
 from tests.simulation.rollbacks import ROLLBACK_FAULTS
 from tests.simulation.run import run_scenario
 from tests.simulation.scenario import generate_scenario
@@ -62,6 +63,12 @@ def test_rollbacks_beyond_the_fault_model_lose_nothing(name):
     options = {"peer_count": 7, "founder_fraction": 0.0, "duration": 15.0, "request_rate": 3.0}
     scenarios = (generate_scenario(x, faults=(), recovery_fault=name, **options) for x in range(3))
     assert sum(run_scenario(each).counters[f"fault.{name}"] for each in scenarios) > 0
+
+
+@pytest.mark.parametrize("seed", [51, 55])
+def test_kept_side_of_a_mistaken_recovery_loses_nothing(seed):
+    scenario = generate_scenario(seed, faults=(), recovery_fault=MISTAKEN_RECOVERY, duration=10.0)
+    assert run_scenario(scenario).counters["recoveries"] == 2
 
 
 def get_replay_digest(hash_seed, *options):

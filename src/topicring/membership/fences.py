@@ -21,12 +21,13 @@ from msgspec.structs import replace
 from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.gossip.gossip import Gossip
-from topicring.membership.dispute import should_dispute
+from topicring.membership.dispute import build_disputes
 from topicring.membership.fence import Dispute, Fence, find_open_disputes, find_origin, find_sides
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, PeerInfo, RangeRecord
 from topicring.replica.handoff.steps import Handoff
 from topicring.replica.messages import IS_CURRENT
+from topicring.replica.ownership import predict_replica_ownership
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import Signal, TaskSet, gather_results
 from topicring.transport.endpoint import Endpoint
@@ -78,24 +79,15 @@ class FenceSet:
 
     def raise_disputes(self, replica: Replica) -> None:
         """Dispute each fence that has given up the group of `replica` although it was serving."""
-        group_id, state = replica.identity.group_id, replica.state
-        if state.interval is None:
-            return
-        dispute = Dispute(group_id, state.interval)
-        disputed_fences = [
-            replace(fence, disputes=(dispute,))
-            for fence in self.find_covering(replica)
-            if dispute not in fence.disputes
-            and fence.covers(group_id, state.generation, state.interval)
-            and should_dispute(replica, fence, self.promised_generations)
-        ]
-        if disputed_fences:
-            logger.error(
-                "disputing a recovery that has given up group %x, which was still serving %s",
-                group_id,
-                state.interval,
-            )
-            self.add_fences(disputed_fences)
+        for fence in self.find_covering(replica):
+            disputes = build_disputes(replica, fence, self.promised_generations)
+            if not set(disputes) <= set(fence.disputes):
+                self.add_fences([replace(fence, disputes=disputes)])
+                logger.error(
+                    "disputing recovery %d: it has given up group %x, which was still serving",
+                    fence.generation,
+                    replica.identity.group_id,
+                )
 
     def covers(self, group_id: GroupId, generation: int, interval: Interval | None) -> bool:
         return any(self._match_fences(group_id, generation, interval))
@@ -104,6 +96,8 @@ class FenceSet:
         if not self.fences:
             return []
         group_id, state = replica.identity.group_id, replica.state
+        if self.is_disputed:  # A restarted member's checkpoint may have keys that it gave away.
+            state = predict_replica_ownership(replica)
         generation, interval = state.generation, state.interval
         if interval is None and state.incoming:
             # A group that a split formed, or that relocates: its Adopt may be unapplied.

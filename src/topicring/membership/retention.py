@@ -25,7 +25,7 @@ from topicring.model.errors import TopicringError
 from topicring.model.ring import RangeRecord, generate_id
 from topicring.raft.storage.disk import DiskFailedError, StoredReplica
 from topicring.replica.context import ReplicaContext
-from topicring.replica.ownership import predict_ownership
+from topicring.replica.ownership import predict_replica_ownership
 from topicring.replica.replica import Replica
 from topicring.replica.state import RangeState
 from topicring.runtime.tasks import TaskSet, gather_results
@@ -123,7 +123,7 @@ class CopyRetention:
         log = replica.log
         if self._capture or replica.is_closed or not _is_out_of_contact(replica):
             return
-        if (state := _predict_ownership(replica)).interval is not None:
+        if (state := predict_replica_ownership(replica)).interval is not None:
             byte_count = replica.machine.estimate_size().byte_count + log.unapplied_bytes
             self._capture = _Capture(
                 log.capture_replica(), state.interval, state.generation, byte_count
@@ -133,7 +133,7 @@ class CopyRetention:
     def _create_write_barrier(self, replica: Replica, received: object) -> Awaitable[None] | None:
         if self._stored_interval is None or self._capture is None:
             return None
-        state = received if isinstance(received, RangeState) else _predict_ownership(replica)
+        state = received if isinstance(received, RangeState) else predict_replica_ownership(replica)
         if state.interval and not self._stored_interval.subtract(state.interval):
             return None
         return self._prepare_write(replica, state)
@@ -189,7 +189,3 @@ class CopyRetention:
 def _is_out_of_contact(replica: Replica) -> bool:
     log = replica.log  # A change of leader takes less time.
     return log.is_suspended or (not log.leader and log.get_leader_silence() > MAX_LEADER_SILENCE)
-
-
-def _predict_ownership(replica: Replica) -> RangeState:
-    return predict_ownership(replica.state, replica.machine.pending.items())

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from topicring.replica.commands import DecodedCommand, Write
 from topicring.replica.handoff.steps import Seal, Stage, TargetPhase
 from topicring.replica.machine import apply_command
+from topicring.replica.replica import Replica
 from topicring.replica.state import RangeState
 
 
@@ -23,3 +24,8 @@ def predict_ownership(
         elif not isinstance(command, Write | Stage):
             apply_command(state, command, index)
     return state
+
+
+def predict_replica_ownership(replica: Replica) -> RangeState:
+    """Like `predict_ownership`, for a whole log. After a restart, most of it may be unapplied."""
+    return predict_ownership(replica.state, replica.machine.pending.items())
