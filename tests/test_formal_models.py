@@ -18,6 +18,7 @@ BOUNDS = {
     "modes": "LEASE=2",
     "release": "TERMS=2 REQUESTS=2 SLOTS=1 RESTARTS=1",
     "watermark": "IDS=3 STATES=1",
+    "resumes": "RESTORED=3",
     "disks": "PEERS=3 SLOTS=3 FAULTY=1 ENTRIES=5 FAULTS=1",
     "evidence": "PEERS=4 ENTRIES=4",
     "copies": "ENTRIES=4",

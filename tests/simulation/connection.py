@@ -130,6 +130,10 @@ class SimulatedConnection:
         """Become a black hole in both directions, as when a firewall loses its state."""
         self._is_black_hole = self._remote._is_black_hole = True
 
+    def close_remote_end(self):
+        """This end stays open until its next frame is answered with a reset."""
+        self._remote._close_locally()
+
     def handle_process_exit(self):
         self._close_locally()
         if self._process.host.is_powered:

@@ -58,7 +58,7 @@ class Host:
         local_time = self.get_time()
         self._rate = 1.0 + drift
         if self._stopped_time is None:
-            self._set_time(local_time + 1e-9)
+            self.set_time(local_time + 1e-9)
         for handle in self.scheduler.take_timers(self):
             handle.process.schedule_timer(handle)
 
@@ -98,7 +98,7 @@ class Host:
         self.is_paused = False
         if self._stopped_time is not None:
             # The nanosecond keeps rounding from moving the clock backward.
-            self._set_time(self._stopped_time + 1e-9)
+            self.set_time(self._stopped_time + 1e-9)
         if self._stopped_wall_time is not None:
             self.resume_wall_clock()
         for process in self.processes:
@@ -126,8 +126,8 @@ class Host:
         self.is_powered = True
         self.is_paused = False
         self.boot_count += 1
-        self._set_time(self._rng.uniform(1.0, 10_000.0))
+        self.set_time(self._rng.uniform(1.0, 10_000.0))
 
-    def _set_time(self, local_time):
+    def set_time(self, local_time):
         self._stopped_time = None
         self._offset = local_time - self.scheduler.now * self._rate

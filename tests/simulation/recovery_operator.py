@@ -9,6 +9,7 @@ from tests.simulation.host import WALL_TIME_ORIGIN
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.recovery import RecoveryGrant, RecoveryOptions
 from topicring.raft.core import rules
+from topicring.raft.core.state import IdOrigin
 
 logger = logging.getLogger(__name__)
 
@@ -44,16 +45,31 @@ async def recover_blocked_groups(exchange):
 
 
 async def _confirm_waiting_groups(exchange, members):
-    """Only a group of 3, or a ring that was down as a whole, may need a confirmation."""
+    """Only a group of 3, a stalled one or a ring that was down as a whole may need that."""
     is_ring_waiting = _is_ring_waiting(exchange)
     for node in members:
         log = node.replica and node.replica.log
         if (
             log
             and log.get_leader_silence() > _MIN_BLOCKED_DURATION
-            and (is_ring_waiting or rules.list_small_sets(log.latest_configuration))
+            and (
+                is_ring_waiting
+                or rules.list_small_sets(log.latest_configuration)
+                or _has_stalled(exchange, log, members)
+            )
         ):
             exchange.counters["operator_elections"] += await attempt_election(node)
+
+
+def _has_stalled(exchange, log, members):
+    """Whether the group of `log` has a destroyed voter, and a member whose id has expired."""
+    slots = log.latest_configuration.get_slots()
+    return any(slot.peer.name not in exchange.nodes for slot in slots) and any(
+        node.replica
+        and node.replica.identity.group_id == log.identity.group_id
+        and node.replica.log._local.id_origin in (IdOrigin.STALL, IdOrigin.STALL_BEFORE_ADMISSION)
+        for node in members
+    )
 
 
 def _is_ring_waiting(exchange):

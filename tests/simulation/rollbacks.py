@@ -9,6 +9,7 @@ from unittest import mock
 
 from tests.simulation.election_operator import attempt_election
 from tests.simulation.history import ViolationError
+from tests.simulation.memory_snapshot import CLOCK_MODES, MemorySnapshot
 from tests.simulation.recoveries import SYNC_DELAY
 from tests.simulation.recovery_operator import recover_ranges
 from topicring.model.errors import TopicringError
@@ -28,6 +29,35 @@ async def run_rollback_fault(exchange, workload):
 
 
 async def _resume_memory_snapshot(exchange, rng, workload):
+    nodes = [
+        node
+        for node in exchange.nodes.values()
+        if node.host.processes == [node.process]
+        and node.replica
+        and _has_majority_without(exchange, node.replica.log.configuration, node)
+    ]
+    if nodes and rng.random() < 0.6:
+        await _resume_old_process(exchange, rng, workload, rng.choice(nodes))
+    else:
+        await _restore_recent_disk(exchange, rng, workload)
+
+
+async def _resume_old_process(exchange, rng, workload, node):
+    """Resume any member from a snapshot that is over 15 s old. It must give up its id."""
+    workload.resume()
+    await asyncio.sleep(rng.uniform(0, 3))
+    if (replica := node.replica) is not None:
+        exchange.counters["fault.process_snapshot"] += 1
+        snapshot = MemorySnapshot(exchange, node, rng.choice(CLOCK_MODES))
+        await asyncio.sleep(rng.uniform(18, 40))
+        snapshot.restore()
+        await exchange.wait_until(lambda: node.replica is not replica)
+        await asyncio.sleep(5)
+        node.host.synchronize_wall_clock()
+    await workload.stop()
+
+
+async def _restore_recent_disk(exchange, rng, workload):
     """Roll back a follower's disk and watermark together, so that it keeps its member id."""
     node = rng.choice([node for node in exchange.nodes.values() if not node.is_leader])
     workload.resume()

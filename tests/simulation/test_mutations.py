@@ -82,7 +82,7 @@ MUTATIONS = {
     "monotonic_expiry_of_holder": (
         "topicring.raft.driver.log.ReplicatedLog.get_lease_deadline",
         lambda log: log._local.lease.deadline,
-        bind_wall_clock_scenario(-30, "both"),
+        bind_wall_clock_scenario(-10, "both"),
         STALE_READ,
     ),
     "monotonic_expiry_of_leader": (

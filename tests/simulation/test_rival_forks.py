@@ -133,10 +133,10 @@ def test_rival_forks_stop_until_an_operator_chooses(harness, is_second_kept):
 def test_range_record_of_another_peer_prevents_a_second_group(harness):
     async def run_steps():
         founders, images, others = await grow_from_cold_backup(harness)
-        others[0].host.pause(stop_clock=False)
         others[1].drive.is_failing = True  # It closes its replica, and goes on with gossip.
         await harness.register_rows(1)
         await harness.wait_until(lambda: others[1].replica is None)
+        others[0].host.pause(stop_clock=False)
         damage_disks(founders, images)
         harness.exchange.choose_seeds = lambda _: [others[1].address]
         start_nodes(founders)

@@ -39,7 +39,7 @@ def test_request_ids_are_checked_against_the_voters_and_not_the_leader(error):
     run_script(skew_leader_clock, [5])
 
 
-@pytest.mark.parametrize("error", [-30, 30])
+@pytest.mark.parametrize("error", [-30, -10, 30])
 @pytest.mark.parametrize("skewed_side", ["writer", "reader", "both"])
 def test_shared_wrong_wall_clock_gives_no_stale_read(error, skewed_side):
     async def skew_shared_clock(controller):

@@ -21,7 +21,7 @@ from topicring.membership.retention import CopyRetention, RetentionSpaceError
 from topicring.membership.unknown_slots import UnknownSlots
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, generate_id
-from topicring.raft.core.errors import StateRollbackError
+from topicring.raft.core.errors import IdExpiredError, StateRollbackError
 from topicring.raft.core.forks import ForkLostError, RivalForkError
 from topicring.raft.core.state import Configuration, Lineage, Position, WatermarkEvidence
 from topicring.raft.driver.startup import (
@@ -92,6 +92,7 @@ class MembershipLifecycle:
         self._recovered_intervals: list[Interval] = []  # Of the fenced copy that it last gave up.
         self._leave_count = 0  # Of the `leave` calls in progress.
         self._has_left = False
+        self._must_reload = False  # The stored replica was closed only to change its member id.
         self._may_have_missed_recovery = False  # Between memberships. `FenceCheck` explains it.
         self._released_group_ids: set[GroupId] = set()  # They have removed this process.
         self._has_been_member = False  # In an earlier membership of this process.
@@ -280,6 +281,7 @@ class MembershipLifecycle:
             self.current
             or self.fenced_replica
             or self.disk_error
+            or self._must_reload
             or self._founding
             or self._recovered_state
             or self._elector.invitation
@@ -327,10 +329,19 @@ class MembershipLifecycle:
                 elif self.current:
                     try:
                         await self._hold_membership(self.current)
+                    except IdExpiredError as error:
+                        logger.warning(
+                            "continuing under a new member id, because this process may have "
+                            "resumed from a memory snapshot: %s",
+                            error,
+                        )
+                        self._must_reload = self._may_have_missed_recovery = True
                     finally:
                         self.retention.discard_capture()
                     if self.release_memory:
                         await self.release_memory()
+                elif self._must_reload:
+                    await self._open_replica(await self.load_stored_replica())
                 elif self._recovered_state:
                     await self._store_recovered_group(self._recovered_state)
                 elif self.fenced_replica:
@@ -585,6 +596,7 @@ class MembershipLifecycle:
         self.disk_error = None
 
     async def _open_replica(self, stored: StoredReplica | None) -> None:
+        self._must_reload = False
         if stored is None:
             self._stored_group_id = None
             return

@@ -29,6 +29,7 @@ def build_vote(local: LocalState, request: VoteRequest, now: float) -> Vote:
         wall_time=local.get_wall_time(),
         watermark=WatermarkEvidence(local.id, local.lost_position),
         disk_trust=local.get_disk_trust(now),
+        group_time=local.group_clock.read_time(now),
     )
 
 
@@ -61,8 +62,9 @@ class Campaign:
     def __init__(self, local: LocalState, now: float, *, is_pre_vote: bool) -> None:
         self._local = local
         term = local.term + 1 if is_pre_vote else local.term
+        group_time = None if is_pre_vote else local.group_clock.read_time(now)
         self._request = VoteRequest(
-            term, generate_id(local.rng), is_pre_vote, *local.log.last_position
+            term, generate_id(local.rng), is_pre_vote, *local.log.last_position, group_time
         )
         self._retry_interval = local.timing.heartbeat_interval * _FIRST_RETRY_FRACTION
         self._deferred_until = -math.inf
@@ -71,12 +73,15 @@ class Campaign:
         self.retry_deadline = now
         self.votes: dict[MemberId, Vote] = {}
         self.lease_horizons: dict[MemberId, float] = {}  # On the local clock.
+        self.group_clock_offsets: dict[MemberId, float] = {}  # From the local monotonic clock.
         self.handle_vote(local.id, build_vote(local, self._request, now), now)
 
     def handle_vote(self, voter_id: MemberId, vote: Vote, now: float) -> None:
         if vote.campaign_id == self._request.campaign_id:
             self.votes[voter_id] = vote
             self.lease_horizons[voter_id] = now + rules.add_drift(vote.lease_horizon)
+            if vote.group_time is not None:
+                self.group_clock_offsets[voter_id] = vote.group_time - now
 
     def send_requests(self, now: float) -> None:
         if now < self.retry_deadline:

@@ -4,8 +4,9 @@ import math
 import statistics
 from collections.abc import Iterable, Sequence
 
-from topicring.model.ring import VOTER_COUNT
+from topicring.model.ring import VOTER_COUNT, MemberId
 from topicring.raft.core import rules
+from topicring.raft.core.group_clock import MAX_TIME_GAP, WITNESS_COUNT
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.messages import Status
 from topicring.raft.core.progress import MemberClock, Progress
@@ -17,6 +18,18 @@ class GroupClocks:
         self._local = local
         self._tracker = tracker
         self._timer_duration = rules.add_drift(local.timing.max_lease_duration)
+        self._ahead_ids: set[MemberId] = set()
+
+    def check_group_time(self, follower: Progress, status: Status, now: float) -> None:
+        """Raise `IdExpiredError` if the leader's group clock is far behind those of two voters."""
+        clock, member_id = self._local.group_clock, follower.member.id
+        lag = clock.measure_lag(status.group_time, now)
+        if lag > MAX_TIME_GAP and follower in self._tracker.voters:
+            self._ahead_ids.add(member_id)
+            if len(self._ahead_ids) >= WITNESS_COUNT:
+                clock.adopt_time(status.group_time, now)
+        elif self._ahead_ids:
+            self._ahead_ids.discard(member_id)
 
     def record_status(self, follower: Progress, status: Status, now: float) -> None:
         follower.clock.record_wall_time(status.wall_time, now)

@@ -20,3 +20,10 @@ class StateRollbackError(Exception):
     def __init__(self, position: tuple[int, int]) -> None:
         super().__init__(f"it or its leader has lost the entry at (term, index) {position}")
         self.position = position
+
+
+class IdExpiredError(Exception):
+    """This process may have resumed from a memory snapshot. As after a reboot, it needs a new id.
+
+    Its log can be reused. It must send nothing more under the old id.
+    """

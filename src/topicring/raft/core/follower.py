@@ -62,7 +62,7 @@ class Follower:
         log.commit_index = append.commit_index
         if append.acknowledged_index > local.acknowledged_index:
             local.acknowledged_index = append.acknowledged_index
-        self._record_round(append)
+        self._record_round(append, now)
         if entries:
             log.append(entries)
             self._match_index = log.last_index
@@ -75,7 +75,7 @@ class Follower:
     def handle_short_append(self, leader_id: MemberId, append: ShortAppend) -> None:
         local, log = self._local, self._local.log
         if not (
-            leader_id == self._leader_id
+            leader_id == local.leader_id  # It has no clock reading, so a heartbeat must precede it.
             and append.term == log.last_term
             and append.entries[0].index - 1 == self._match_index == log.last_index
         ):
@@ -94,25 +94,33 @@ class Follower:
     def has_other_leader(self, leader_id: MemberId) -> bool:
         return self._leader_id not in (None, leader_id)
 
-    def handle_heartbeat(self, leader_id: MemberId, append: Append, now: float) -> None:
-        """Process the part of `append` that does not touch the log."""
+    def handle_heartbeat(self, leader_id: MemberId, append: Append, now: float) -> bool:
+        """Process the part of `append` that does not touch the log. Return whether the rest counts.
+
+        A leader that has resumed from a memory snapshot reuses indices of its own term. It gets
+        only a status, from which it learns that.
+        """
         local = self._local
         if self._leader_id is not None:
             local.record_delay(now - local.leader_heard_at - local.heartbeat_interval, now)
         elif local.verdict or local.reported_impairment:
             local.lease.release()  # A leader that has resigned would delay its successor's commits.
-        local.leader_id = self._leader_id = leader_id
+        self._leader_id = leader_id
         local.leader_heard_at = now
         local.set_low_latency(append.is_low_latency)
         local.verdict = append.verdict
         if append.round >= self._round:
-            self._record_round(append)
+            self._record_round(append, now)
         if append.needs_reply:
             awaits_sync = (
                 append.entries and self._may_hold_copy and append.sync_index > append.previous_index
             )
             delay = local.timing.acknowledgement_delay if awaits_sync else 0.0
             self.reply_deadline = min(self.reply_deadline, now + delay)
+        if not local.group_clock.matches_time(append.group_time, now):
+            return False
+        local.leader_id = leader_id
+        return True
 
     def handle_entries(self, append: Append, now: float) -> None:
         local, log = self._local, self._local.log
@@ -200,6 +208,7 @@ class Follower:
             reported_impairment=local.reported_impairment,
             is_lagging=local.is_lagging,
             write_age=local.observe_write_age(now),
+            group_time=local.group_clock.read_time(now),
         )
         self._rejection = None
         return status
@@ -214,11 +223,19 @@ class Follower:
         ack = Ack(local.term, local.incarnation, self._sequence, index, self._reported_synced_index)
         local.outbox.append((leader_id, ack, False))
 
-    def _record_round(self, append: Append) -> None:
+    def _record_round(self, append: Append, now: float) -> None:
         """Whoever confirms a round knows the deadlines that were fixed up to it."""
+        local, grant = self._local, append.grant
+        # A recent grant shows that a quorum has confirmed the leader's clock, and limits the delay.
+        is_timely = (
+            grant is not None
+            and append.incarnation == local.incarnation
+            and local.lease.is_grant_recent(grant, now)
+        )
+        local.group_clock.adopt_time(append.group_time, now, is_timely)
         self._round = append.round
-        self._local.highest_deadline = append.highest_deadline
-        self._local.set_voter_time(append.voter_time)
+        local.highest_deadline = append.highest_deadline
+        local.set_voter_time(append.voter_time)
 
     def _check_committed_entries(self, append: Append) -> None:
         """A voter that resumed from a memory snapshot may have elected a leader without them."""

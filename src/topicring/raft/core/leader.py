@@ -78,6 +78,9 @@ class Leader:
         self.grants = GrantIssuer(
             local, self._sender, self.tracker, self.clocks, self.health, self.first_index
         )
+        local.led_term = local.term
+        if local.group_clock.offset is None:
+            local.group_clock.adopt_time(local.get_wall_time(), now)
         self._voter_time_offset = 0.0  # From the monotonic clock.
         self._inherit_leases(campaign, now)
         if self._electors:
@@ -177,6 +180,7 @@ class Leader:
         follower = self.tracker.followers.get(member_id)
         if follower is None or not rules.is_status_current(status, follower):
             return False
+        self.clocks.check_group_time(follower, status, now)
         if status.incarnation != follower.incarnation:
             self._adopt_incarnation(follower, status, now)
         report, previous_report = status.reported_impairment, follower.monitor.reported_impairment
@@ -218,6 +222,7 @@ class Leader:
         self.clocks.record_own_round(own.round, now)
         own.round = self._sender.round = self._sender.round + 1
         local.voter_time = now + self._voter_time_offset
+        self._sender.group_time = local.group_clock.read_time(now)
         own.synced_index = local.log.synced_index
         self._advance_commit(now)
         if self.reply_index < min(self.durable_index, self._write_index):

@@ -8,6 +8,7 @@ from topicring.model.impairment import Impairment
 from topicring.model.ring import Member, MemberId, PeerInfo, generate_id
 from topicring.raft.core import rules
 from topicring.raft.core.decay import DecayingValue
+from topicring.raft.core.group_clock import GroupClock
 from topicring.raft.core.lease import LeaseHolder
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Message
@@ -40,6 +41,7 @@ class LocalState:
         lost_position: Position = (0, 0),
         min_position: Position = (0, 0),
         id_origin: IdOrigin = IdOrigin.START,
+        group_clock_offset: float | None = None,
     ) -> None:
         """`lost_position` is how far an earlier id of this peer is known to have synced.
 
@@ -58,11 +60,13 @@ class LocalState:
         self.get_wall_time = get_wall_time
         self.log = log
         self.lease = LeaseHolder(timing)
+        self.group_clock = GroupClock(group_clock_offset)
         self.outbox: list[OutgoingMessage] = []
 
         self.term = hard_state.term
         self.vote = hard_state.vote
         self.acknowledged_index = hard_state.acknowledged_index
+        self.led_term = self.term if self.vote == member_id else 0  # The last that it may have led.
         self.synced_hard_state = hard_state
 
         self.leader_id: MemberId | None = None
@@ -115,6 +119,24 @@ class LocalState:
             if self.id in configuration.get_voter_ids():
                 return configuration.get_member(self.id)
         return None
+
+    def get_next_id_origin(self) -> IdOrigin:
+        """Return the origin of the id that replaces an expired one. It must not hide a reboot."""
+        is_admitted = self.log.configuration.get_member(self.id) is not None
+        is_start = self.id_origin in (IdOrigin.START, IdOrigin.STALL_BEFORE_ADMISSION)
+        return IdOrigin.STALL_BEFORE_ADMISSION if is_start and not is_admitted else IdOrigin.STALL
+
+    def get_reusable_index(self) -> int:
+        """Return the last index that the log keeps if this id expires.
+
+        A leader's uncommitted entries may share their positions with ones that it has forgotten.
+        It has acknowledged none of them.
+        """
+        log, index = self.log, self.log.last_index
+        committed_index = max(log.commit_index, self.acknowledged_index)
+        while index > committed_index and log.get_term(index) == self.led_term:
+            index -= 1
+        return index
 
     def get_disk_trust(self, now: float) -> DiskTrust:
         if rules.is_disk_disproved(self.log.last_position, self.lost_position):

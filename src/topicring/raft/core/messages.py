@@ -50,6 +50,7 @@ class Append(_Message, frozen=True, tag=0):
     incarnation: int  # The receiver's incarnation that `grant` applies to.
     grant: Grant | None
     reported_index: int = 0  # The highest that the receiver has reported as synced in this term.
+    group_time: float | None = None  # Of the sender's `GroupClock`, here and below.
 
 
 class Status(_Message, frozen=True, tag=1):
@@ -75,6 +76,7 @@ class Status(_Message, frozen=True, tag=1):
     reported_impairment: Impairment | None
     is_lagging: bool  # Its event loop runs late, so its round trips overstate its distance.
     write_age: float  # Seconds for which its disk has been busy with the current write.
+    group_time: float | None = None
 
 
 class VoteRequest(_Message, frozen=True, tag=2):
@@ -84,6 +86,7 @@ class VoteRequest(_Message, frozen=True, tag=2):
     is_pre_vote: bool
     last_term: int
     last_index: int
+    group_time: float | None = None  # None in a pre-vote: no quorum has confirmed it yet.
 
     @property
     def position(self) -> Position:
@@ -104,6 +107,7 @@ class Vote(_Message, frozen=True, tag=3):
     watermark: WatermarkEvidence = WatermarkEvidence()
     # A peer of protocol 5 cannot be confirmed, so it keeps the automatic election of its release.
     disk_trust: DiskTrust = DiskTrust.CONTINUED
+    group_time: float | None = None
 
 
 class TimeoutNow(_Message, frozen=True, tag=4):

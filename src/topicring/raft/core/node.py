@@ -227,8 +227,7 @@ class Node:
         self._campaign = None
         self._election_count = 0
         self._reset_election_timer(now)
-        self.follower.handle_heartbeat(leader_id, append, now)
-        if not self.is_installing:
+        if self.follower.handle_heartbeat(leader_id, append, now) and not self.is_installing:
             self.follower.handle_entries(append, now)
 
     def _handle_pre_vote_request(
@@ -254,6 +253,7 @@ class Node:
         self, candidate_id: MemberId, request: VoteRequest, now: float
     ) -> None:
         local = self.local
+        local.group_clock.adopt_time(request.group_time, now)
         is_available = rules.is_vote_available(local.vote, candidate_id)
         if is_available and self._is_acceptable(request):
             local.vote = candidate_id
@@ -309,6 +309,9 @@ class Node:
                 self._campaign, self._campaigned_at = Campaign(local, now, is_pre_vote=True), now
         while self._campaign is not None and self._campaign.is_won(now):
             if self._campaign.is_pre_vote:
+                local.group_clock.adopt_quorum_time(
+                    self._campaign.group_clock_offsets.values(), now
+                )
                 self._begin_election(now)
             else:
                 self._become_leader(self._campaign, now)

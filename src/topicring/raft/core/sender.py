@@ -37,6 +37,7 @@ class AppendSender:
         self._batch = _Batch()
         self._batch_round = -1
         self.round = 0
+        self.group_time: float | None = None  # At the start of the round.
         self.bulk_queue: dict[MemberId, Progress] = {}
 
     def set_member_count(self, member_count: int) -> None:
@@ -169,6 +170,7 @@ class AppendSender:
             incarnation=follower.incarnation,
             grant=follower.grant,
             reported_index=max(follower.synced_index, follower.earlier_synced_index),
+            group_time=self.group_time,
         )
         follower.stream.next_index += len(batch.entries)
         follower.stream.sent_commit_index = log.commit_index

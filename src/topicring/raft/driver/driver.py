@@ -6,12 +6,17 @@ batches messages. Disk writes finish in a callback, so no heartbeat waits for an
 
 import asyncio
 import contextlib
+import functools
 import math
 from collections.abc import Callable
 from typing import Any
 
+from topicring.model.errors import UnavailableError
 from topicring.model.ring import MemberId, PeerInfo
+from topicring.model.versions import PROTOCOL_VERSION_6
+from topicring.raft.core.errors import IdExpiredError
 from topicring.raft.core.forks import ForkGuard, ForkLostError, RivalForkError
+from topicring.raft.core.group_clock import MAX_TIME_GAP
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Append, Message, ShortAppend
@@ -19,8 +24,9 @@ from topicring.raft.core.node import Node
 from topicring.raft.core.state import DiskTrust, HardState
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.applier import Applier
+from topicring.raft.driver.id_check import IdCheck
 from topicring.raft.driver.machine import StateMachine
-from topicring.raft.driver.messages import Envelope
+from topicring.raft.driver.messages import Envelope, VoterReport
 from topicring.raft.driver.messenger import Messenger
 from topicring.raft.driver.polls import VoterPoller
 from topicring.raft.driver.rivalry import RivalryCheck
@@ -42,6 +48,7 @@ _MAX_UNTRIMMED_BYTES = 64 << 10
 # With cold caches, applying several entries costs little more than applying one. So those that
 # short appends commit wait for the next heartbeat, or for a reader. Every read checks all of them.
 _MAX_DEFERRED_ENTRIES = 8
+UNCONFIRMED_ID = "the replica is closed, or has just stalled or had its wall clock stepped"
 
 
 class Driver:
@@ -81,6 +88,7 @@ class Driver:
             lost_position=stored.lost_position,
             min_position=stored.min_position,
             id_origin=stored.id_origin,
+            group_clock_offset=stored.group_clock_offset,
         )
         self._node = Node(self._local, now)
         self._forks = ForkGuard(self._local)
@@ -117,6 +125,11 @@ class Driver:
         # Gets a late timer's delay, and the time for which the host was suspended meanwhile.
         self.on_stall: Callable[[float, float], None] = lambda *_: None
         self._armed_suspend_time = runtime.get_suspend_time()
+        self._wall_offset = runtime.get_wall_time() - now
+        self._stall_end = -math.inf
+        # While it runs, this member acts on nothing, and keeps the envelopes that arrive.
+        self._id_check: IdCheck | None = None
+        self._held_envelopes: list[tuple[Envelope, PeerInfo]] = []
 
     async def start(self) -> None:
         snapshot, self._stored_snapshot = self._stored_snapshot, None
@@ -130,14 +143,18 @@ class Driver:
 
     async def close(self) -> None:
         """Release the lease, and fail all waiting proposals and reads."""
-        if self._is_running and self._node.needs_write():
-            with contextlib.suppress(DiskFailedError):
-                self._writer.start_write()  # The disk finishes it before it closes.
+        if self._check_id(self._runtime.get_time()):
+            self._start_last_write()
+        else:
+            self._handle_failure(IdExpiredError("it stopped during the check of its id"))
         self._stop_member()
         await self._tasks.close()
 
     def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None:
         now = self._runtime.get_time()
+        if not self._check_id(now):
+            self._held_envelopes.append((envelope, peer))
+            return
         # In a burst, the messages of one loop iteration share a reply and a write.
         is_burst = self._is_flush_scheduled or now < self._flushed_at + _BURST_WINDOW
         try:
@@ -197,8 +214,53 @@ class Driver:
             list(map(self._log.get_entry, indices)),
         )
 
-    def handle_position_request(self) -> tuple[int, int]:
-        return self._log.last_position
+    def handle_poll(self) -> tuple[int, int, float | None]:
+        now = self._runtime.get_time()
+        if not self._check_id(now):
+            raise UnavailableError(UNCONFIRMED_ID)
+        return *self._log.last_position, self._local.group_clock.read_time(now)
+
+    def build_report(self) -> VoterReport:
+        local, now = self._local, self._runtime.get_time()
+        self._check_id(now)
+        is_stalled = self._id_check is not None and self._id_check.is_stall
+        group_time = local.group_clock.read_time(now) if self._is_running else None
+        return VoterReport(local.term, self._log.last_position, group_time, is_stalled)
+
+    def _check_id(self, now: float) -> bool:
+        """Return whether this member may act. Call it first: any event may follow a resume."""
+        wall_offset = self._runtime.get_wall_time() - now
+        step, self._wall_offset = wall_offset - self._wall_offset, wall_offset
+        if now - self._timer_deadline > MAX_TIME_GAP and now - self._stall_end > MAX_TIME_GAP:
+            self._stall_end = now
+            self._begin_id_check(f"it did not run for {now - self._timer_deadline:.0f} s", True)
+        elif abs(step) > MAX_TIME_GAP:
+            is_stall = self._id_check is not None and self._id_check.is_stall
+            self._begin_id_check(f"its wall clock was stepped by {step:+.0f} s", is_stall)
+        return self._is_running and self._id_check is None
+
+    def _begin_id_check(self, cause: str, is_stall: bool) -> None:
+        configuration = self._log.configuration
+        # A snapshot of one host restores all of its members, and a suspend stalls them all.
+        is_one_host = {each.peer.host for each in configuration.members} == {self._local.peer.host}
+        if self._is_running and not is_one_host and configuration.version >= PROTOCOL_VERSION_6:
+            on_result = functools.partial(self._finish_id_check, cause)
+            self._id_check = IdCheck(
+                self._runtime, self._local, self._messenger, is_stall, on_result
+            )
+            self._id_check.start()
+
+    def _finish_id_check(self, cause: str, check: IdCheck, is_id_kept: bool) -> None:
+        self._check_id(self._runtime.get_time())  # It may begin another check.
+        if check is not self._id_check:
+            return
+        if not is_id_kept:
+            self._handle_failure(IdExpiredError(cause))
+            return
+        self._id_check, held, self._held_envelopes = None, self._held_envelopes, []
+        self._schedule_flush()
+        for envelope, peer in held:
+            self.handle_envelope(envelope, peer)
 
     def _accept_envelope(self, envelope: Envelope, peer: PeerInfo, now: float) -> Message | None:
         if not self._messenger.accept_sender(envelope.sender_id, peer):
@@ -254,6 +316,8 @@ class Driver:
     def _finish_write(self) -> None:
         """A follower with no timer to move and little to trim only has to report the write."""
         node, local, log, now = self._node, self._local, self._log, self._runtime.get_time()
+        if not self._check_id(now):
+            return
         if (
             local.leader_id in (None, local.id)
             or self._writer.corruption
@@ -287,9 +351,9 @@ class Driver:
 
     def _flush_effects(self) -> None:
         self._is_flush_scheduled = False
-        if not self._is_running:
-            return
         now = self._runtime.get_time()
+        if not self._check_id(now):
+            return
         try:
             if now >= self._timer_deadline:
                 self._expire_timer(now)
@@ -387,10 +451,23 @@ class Driver:
                 return
             if isinstance(error, ForkLostError):
                 self._messenger.spread_lineage(error.winner)
+            if isinstance(error, IdExpiredError):
+                self._start_last_write()
+                self._stop_member(is_silent=True)
+                try:
+                    self._writer.replace_member_id()
+                except DiskFailedError as disk_error:
+                    error = disk_error
             self._stop_member()
             self._on_failure(error)
 
-    def _stop_member(self) -> None:
+    def _start_last_write(self) -> None:
+        """The disk finishes it before it closes, or loads the replica again."""
+        if self._node.needs_write():
+            with contextlib.suppress(DiskFailedError):
+                self._writer.start_write()
+
+    def _stop_member(self, is_silent: bool = False) -> None:
         if not self._is_running:
             return
         self._is_running = False
@@ -401,7 +478,9 @@ class Driver:
             self._snapshot_job.cancel()
         self._writer.close()
         self._poller.close()
-        self._messenger.send_messages(self._node.close(self._runtime.get_time()))
+        messages = self._node.close(self._runtime.get_time())
+        if not is_silent:  # The last status would acknowledge entries.
+            self._messenger.send_messages(messages)
         self._applier.fail_stale_proposals(None)
         self._changed.notify()
         self._read_progress.notify()

@@ -14,7 +14,7 @@ from topicring.raft.core.errors import NotLeaderError
 from topicring.raft.core.forks import ForkLostError, RivalForkError
 from topicring.raft.core.leader import Leader
 from topicring.raft.core.state import Configuration, Lineage, Position
-from topicring.raft.driver.driver import Driver
+from topicring.raft.driver.driver import UNCONFIRMED_ID, Driver
 from topicring.raft.driver.writer import WriteBarrier
 from topicring.raft.storage.disk import DiskSpace
 
@@ -388,8 +388,10 @@ class ReplicatedLog(Driver):
 
     def poll_voters(self) -> asyncio.Future[None]:
         """Like `confirm_read`, but in one round trip to a voter majority, and with no leader."""
-        if not self._is_running or self._node.follower.needs_snapshot:
-            raise UnavailableError("the replica is closed, or waits for a snapshot")
+        if not self._check_id(self._runtime.get_time()):
+            raise UnavailableError(UNCONFIRMED_ID)
+        if self._node.follower.needs_snapshot:
+            raise UnavailableError("the replica waits for a snapshot")
         self.detect_stall()
         if self._local.is_suspended:
             raise UnavailableError("the replica was stopped, and may have missed a recovery")

@@ -5,7 +5,7 @@ import msgspec
 from topicring.model.ring import GroupId, Member, MemberId
 from topicring.raft.core.forks import Stamp
 from topicring.raft.core.messages import Message
-from topicring.raft.core.state import SnapshotPoint
+from topicring.raft.core.state import Position, SnapshotPoint
 from topicring.raft.driver.machine import StateSize
 from topicring.transport.method import Method
 
@@ -57,6 +57,13 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True):
     is_last: bool
 
 
+class VoterReport(msgspec.Struct, frozen=True, array_like=True):
+    term: int
+    last_position: Position
+    group_time: float | None
+    is_stalled: bool  # It has resumed from a stall, and has acted on nothing since.
+
+
 SEND_MESSAGE: Method[Envelope, None] = Method(10, Envelope, None)
 SEND_BULK_MESSAGE: Method[Envelope, None] = Method(11, Envelope, None, is_bulk=True)
 FETCH_CHUNK: Method[ChunkRequest, Chunk] = Method(12, ChunkRequest, Chunk, is_bulk=True)
@@ -65,4 +72,12 @@ END_TRANSFER: Method[ChunkRequest, None] = Method(18, ChunkRequest, None)
 # From a group and one of its members to the term and index of that member's last entry.
 GET_LAST_POSITION: Method[tuple[GroupId, MemberId], tuple[int, int]] = Method(
     13, tuple[GroupId, MemberId], tuple[int, int]
+)
+# The same, and then that member's group time. Needs protocol version 6, like the next method.
+POLL_VOTER: Method[tuple[GroupId, MemberId], tuple[int, int, float | None]] = Method(
+    96, tuple[GroupId, MemberId], tuple[int, int, float | None]
+)
+# A member answers this even during its own `IdCheck`.
+GET_VOTER_REPORT: Method[tuple[GroupId, MemberId], VoterReport] = Method(
+    97, tuple[GroupId, MemberId], VoterReport
 )

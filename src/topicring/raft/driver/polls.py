@@ -9,16 +9,19 @@ import asyncio
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from typing import Any
 
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import MemberId
+from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.state import Configuration
-from topicring.raft.driver.messages import GET_LAST_POSITION
+from topicring.raft.driver.messages import GET_LAST_POSITION, POLL_VOTER
 from topicring.raft.driver.messenger import Messenger
 from topicring.runtime.environment import Runtime
 from topicring.transport.calls import fail_future
+from topicring.transport.method import Method
 
 POLL_TIMEOUT = 2.0
 # While a poll is in flight, reads wait this long at most to share the next one.
@@ -29,6 +32,8 @@ RANKING_LIFETIME = 10.0
 HEDGE_FACTOR = 1.25
 HEDGE_MARGIN = 0.005
 _NO_MAJORITY = "no majority of the group's voters answers the replica"
+
+_Reply = tuple[int, int, float | None] | tuple[int, int]
 
 
 @dataclass(slots=True, eq=False)
@@ -131,9 +136,11 @@ class VoterPoller:
         for voter_id in voter_ids:
             if (peer := messenger.get_peer(voter_id)) is not None:
                 poll.pending_count += 1
+                has_clock = peer.version >= PROTOCOL_VERSION_6
+                method: Method[Any, Any] = POLL_VOTER if has_clock else GET_LAST_POSITION
                 messenger.endpoint.start_call(
                     peer,
-                    GET_LAST_POSITION,
+                    method,
                     (messenger.identity.group_id, voter_id),
                     POLL_TIMEOUT,
                     self._handle_result,
@@ -154,15 +161,17 @@ class VoterPoller:
         else:
             self._fail_poll(poll, "the replica is behind its voters, or no majority answers it")
 
-    def _handle_result(
-        self, call: tuple[_Poll, MemberId], result: tuple[int, int] | TopicringError
-    ) -> None:
+    def _handle_result(self, call: tuple[_Poll, MemberId], result: _Reply | TopicringError) -> None:
         poll, voter_id = call
         if not poll.waiters:
             return
         poll.pending_count -= 1
-        if not isinstance(result, TopicringError):
-            poll.positions[voter_id] = result
+        # If the group clocks differ, one of the two members may be from a memory snapshot.
+        if not isinstance(result, TopicringError) and (
+            len(result) == 2
+            or self._local.group_clock.matches_time(result[2], self._runtime.get_time())
+        ):
+            poll.positions[voter_id] = result[:2]
         elif poll.unasked_ids:
             self._ask_other_voters(poll)
         self._advance_poll(poll)

@@ -10,6 +10,8 @@ from topicring.raft.driver.messages import (
     END_TRANSFER,
     FETCH_CHUNK,
     GET_LAST_POSITION,
+    GET_VOTER_REPORT,
+    POLL_VOTER,
     SEND_BULK_MESSAGE,
     SEND_MESSAGE,
     Chunk,
@@ -17,6 +19,7 @@ from topicring.raft.driver.messages import (
     Envelope,
     SourceReply,
     SourceRequest,
+    VoterReport,
 )
 from topicring.raft.driver.transfer import SnapshotSource
 from topicring.raft.storage.disk import Identity
@@ -31,7 +34,9 @@ class LogReceiver(Protocol):
 
     def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None: ...
 
-    def handle_position_request(self) -> tuple[int, int]: ...
+    def handle_poll(self) -> tuple[int, int, float | None]: ...
+
+    def build_report(self) -> VoterReport: ...
 
 
 class LogRouter:
@@ -46,7 +51,11 @@ class LogRouter:
         endpoint.register(CHOOSE_SOURCE, self._route_source_request)
         endpoint.register(FETCH_CHUNK, self._route_chunk_request)
         endpoint.register(END_TRANSFER, self._route_end_of_transfer)
-        endpoint.register(GET_LAST_POSITION, self._route_position_request)
+        endpoint.register(POLL_VOTER, lambda ids, _: self._get_receiver(*ids).handle_poll())
+        endpoint.register(
+            GET_LAST_POSITION, lambda ids, _: self._get_receiver(*ids).handle_poll()[:2]
+        )
+        endpoint.register(GET_VOTER_REPORT, lambda ids, _: self._get_receiver(*ids).build_report())
 
     def add_route(self, identity: Identity, receiver: LogReceiver) -> None:
         self._receivers[identity.group_id] = receiver
@@ -75,11 +84,6 @@ class LogRouter:
     def _route_end_of_transfer(self, request: ChunkRequest, _: Sender) -> None:
         if receiver := self._receivers.get(request.group_id):
             receiver.snapshot_source.end_transfer(request)
-
-    def _route_position_request(
-        self, ids: tuple[GroupId, MemberId], sender: Sender
-    ) -> tuple[int, int]:
-        return self._get_receiver(*ids).handle_position_request()
 
     def _get_receiver(self, group_id: GroupId, member_id: MemberId) -> LogReceiver:
         receiver = self._receivers.get(group_id)

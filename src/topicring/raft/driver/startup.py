@@ -29,11 +29,27 @@ async def load_replica(disk: Disk, rng: random.Random) -> StoredReplica | None:
     if stored is None:
         return None
     found = watermark.decode_watermark(disk.read_watermark())
+    if found and found.reusable_index is not None and found.stored_identity == stored.identity:
+        await _truncate_log(disk, stored, found.reusable_index)
+        watermark.write_watermark(disk, msgspec.structs.replace(found, reusable_index=None))
+        return await load_replica(disk, rng)
     mark = continue_watermark(stored, found, rng, is_upgrade)
     watermark.write_watermark(disk, mark)
     return dataclasses.replace(
-        stored, identity=mark.identity, lost_position=mark.lost_position, id_origin=mark.id_origin
+        stored,
+        identity=mark.identity,
+        lost_position=mark.lost_position,
+        id_origin=mark.id_origin,
+        group_clock_offset=mark.group_clock_offset,
     )
+
+
+async def _truncate_log(disk: Disk, stored: StoredReplica, last_index: int) -> None:
+    kept_entries = [entry for entry in stored.entries if entry.index <= last_index]
+    if kept_entries:
+        await disk.append(stored.hard_state, kept_entries[-1:])
+    elif stored.entries:
+        await disk.save_snapshot(stored.snapshot, keep_later_entries=False)
 
 
 def continue_watermark(
@@ -44,7 +60,7 @@ def continue_watermark(
     Any other directory may be an old copy or a clone. With `is_upgrade`, release 0.3.0 wrote the
     directory last, so `found` does not describe it, but can still prove it outdated.
     """
-    member_id, lost_position = None, (0, 0)
+    member_id, lost_position, clock_offset = None, (0, 0), None
     origin = IdOrigin.LEGACY_WATERMARK if is_upgrade else IdOrigin.START
     if found is not None and found.identity.group_id == stored.identity.group_id:
         lost_position = found.lost_position
@@ -53,6 +69,7 @@ def continue_watermark(
             logger.warning("the data directory is older than the one that this peer last used")
         elif not is_upgrade:
             member_id, origin = found.identity.member_id, found.id_origin
+            clock_offset = found.group_clock_offset
     if member_id is None:
         member_id = generate_id(rng)
         logger.info("continuing with the stored log under the new member id %x", member_id)
@@ -62,6 +79,7 @@ def continue_watermark(
         label_id=stored.identity.member_id,
         lost_position=lost_position,
         id_origin=origin,
+        group_clock_offset=clock_offset,
     )
 
 

@@ -158,6 +158,8 @@ class SnapshotSource:
         # A new copy must include its admission. With less, it would lack entries that its peer had
         # synced on a lost disk, and an operator would truthfully confirm it.
         min_index = max(local.log.base_index, local.log.get_active_configurations()[0].index)
+        if any(elector.member.id == request.sender_id for elector in leader.tracker.electors):
+            min_index = local.log.base_index  # No later entry is applied before it has a copy.
         return SourceReply(min(members, key=rank_source), local.term, min_index, size)
 
     async def serve_chunk(self, request: ChunkRequest) -> Chunk:

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
+from topicring.model.ring import generate_id
 from topicring.raft.core.node import Node
 from topicring.raft.core.state import Entry, HardState
 from topicring.raft.driver.watermark import build_watermark, decode_watermark, write_watermark
@@ -83,6 +84,21 @@ class LogWriter:
             self._barrier_task.cancel()
         if self._hang_timer is not None:
             self._hang_timer.cancel()
+
+    def replace_member_id(self) -> None:
+        """Store a new id for the next `load_replica`, also that of a later process."""
+        local, mark = self._node.local, self._watermark
+        index = local.get_reusable_index()
+        renewed = replace(
+            mark,
+            last_position=min(mark.last_position, (local.log.get_term(index), index)),
+            reusable_index=index if index < local.log.last_index else None,
+            identity=replace(mark.identity, member_id=generate_id(local.rng)),
+            label_id=mark.stored_identity.member_id,
+            id_origin=local.get_next_id_origin(),
+            group_clock_offset=None,
+        )
+        write_watermark(self._disk, renewed)
 
     async def save_checkpoint(self, snapshot: Snapshot) -> None:
         await self._sync_log()  # A snapshot must not be ahead of the stored term or entries.
@@ -203,5 +219,10 @@ class LogWriter:
             self._update_watermark(self._watermark.hard_state, position)
 
     def _update_watermark(self, hard_state: HardState, position: tuple[int, int]) -> None:
-        self._watermark = replace(self._watermark, hard_state=hard_state, last_position=position)
+        self._watermark = replace(
+            self._watermark,
+            hard_state=hard_state,
+            last_position=position,
+            group_clock_offset=self._node.local.group_clock.offset,
+        )
         write_watermark(self._disk, self._watermark)

@@ -45,6 +45,7 @@ class StoredReplica:
     lost_position: Position = (0, 0)
     min_position: Position = (0, 0)
     id_origin: IdOrigin = IdOrigin.START
+    group_clock_offset: float | None = None
 
 
 @dataclass(frozen=True)

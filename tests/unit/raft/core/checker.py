@@ -19,6 +19,7 @@ class Checker:
         self._durable_index = 0
         self._deferrable_positions = set()
         self._write_positions = set()  # (index, term)
+        self._resumed_leaders = set()  # (member id, term)
         self._has_successor = {}  # By term, after the leader's last event.
 
     @property
@@ -27,6 +28,10 @@ class Checker:
 
     def record_read(self, server, request):
         self._reads[server.local.incarnation].append((request, self.commit_index))
+
+    def record_resume(self, server):
+        if server.node.leader is not None:
+            self._resumed_leaders.add((server.member_id, server.local.term))
 
     def record_write(self, server, index):
         self._write_positions.add((index, server.local.term))
@@ -41,7 +46,7 @@ class Checker:
             return
         position = log.synced_index, log.get_term(log.synced_index)
         self._synced_positions[server.peer.name].add(position)
-        self._check_log_matching(log)
+        self._check_log_matching(server)
         commit_index = self.commit_index
         self._check_commits(server)
         assert self._has_committed(log, server.local.acknowledged_index), "acknowledged, but absent"
@@ -73,8 +78,11 @@ class Checker:
             index <= log.last_index and log.get_term(index) == self.committed_terms[index]
         )
 
-    def _check_log_matching(self, log):
+    def _check_log_matching(self, server):
+        log = server.log
         for entry in log.take_new_entries():
+            if (server.member_id, entry.term) in self._resumed_leaders:
+                continue  # It reuses positions, but no other id may get those entries.
             value = entry, log.get_term(entry.index - 1)
             assert self._entries.setdefault((entry.index, entry.term), value) == value, "mismatch"
 

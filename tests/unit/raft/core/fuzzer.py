@@ -16,6 +16,7 @@ from topicring.model.clocks import MAX_CLOCK_OFFSET, LeaseMode
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import COPY_COUNT, MAX_CLOCK_DRIFT
 from topicring.raft.core import rules
+from topicring.raft.core.group_clock import MAX_TIME_GAP
 from topicring.raft.core.modes import set_best_mode
 from topicring.raft.core.state import IdOrigin, Tombstone
 from topicring.raft.core.timing import Timing
@@ -499,6 +500,29 @@ class ConfirmationFuzzer(Fuzzer):
         if rng.random() < 0.7:
             self._confirm_intact_disks()
         group.run_for(rng.uniform(0, 8), lambda: group.leader and group.leader not in absent)
+
+
+class SnapshotFuzzer(Fuzzer):
+    """One of 5 voters resumes from memory snapshots that are over 15 s old."""
+
+    def __init__(self, seed):
+        super().__init__(seed | 1)  # An odd seed has 5 voters.
+        self.group.rng.seed(seed)
+        self._restored_server = self._faulty_servers.pop()
+        self._snapshots, self.group.has_memory_snapshots = [], True
+
+    def _do_take_snapshot(self):
+        server = self._restored_server
+        if server.is_current and server.is_idle and server.paused_until <= self.group.now:
+            self._snapshots.append((self.group.now, server.take_memory_snapshot()))
+
+    def _do_resume_snapshot(self):
+        if self._snapshots:
+            snapshot_time, resume_process = self._rng.choice(self._snapshots)
+            self.group.run_for(max(0, snapshot_time + 2 * MAX_TIME_GAP - self.group.now))
+            self._snapshots.clear()
+            resume_process()
+            self.group.counters["memory_snapshots"] += 1
 
 
 def run_seeds(seeds, fuzzer_class=Fuzzer):

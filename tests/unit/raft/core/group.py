@@ -1,6 +1,8 @@
 """A group of consensus nodes in virtual time. Safety is checked after every event."""
 
 import contextlib
+import copy
+import functools
 import heapq
 import itertools
 import math
@@ -16,6 +18,7 @@ from topicring.model.errors import UnavailableError
 from topicring.model.ring import VOTER_COUNT, Member, PeerInfo
 from topicring.raft.core import rules
 from topicring.raft.core.campaign import build_copyless_vote
+from topicring.raft.core.errors import IdExpiredError, StateRollbackError
 from topicring.raft.core.forks import ForkGuard, ForkLostError, RivalForkError, Stamp
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.log import EntryLog
@@ -47,6 +50,27 @@ class DiskImage(NamedTuple):
     entries: tuple = ()
 
 
+def _replace_expired_id(handle_event):
+    """As the driver does."""
+
+    @functools.wraps(handle_event)
+    def handle_or_restart(server, *args):
+        try:
+            handle_event(server, *args)
+        except IdExpiredError:
+            server._group.counters["expired_ids"] += 1
+            image, index = server.images[-1], server.local.get_reusable_index()
+            entries = tuple(entry for entry in image.entries if entry.index <= index)
+            server.images.append(image._replace(entries=entries))
+            server.start(has_watermark=False, id_origin=server.local.get_next_id_origin())
+        except StateRollbackError as error:
+            if not server._group.has_memory_snapshots:
+                raise
+            server.lose_copy(Tombstone(error.position))
+
+    return handle_or_restart
+
+
 class Server:
     """One installation of a peer: a clock, a disk and a process. `id` is its first member id."""
 
@@ -56,6 +80,7 @@ class Server:
         self.tombstone = Tombstone()
         self.lost_position = (0, 0)
         self.id_origin = IdOrigin.START
+        self.group_clock_offset = None  # In the watermark.
         self.trusts_disk = False  # Applies from the next start on.
         self.watermark = WatermarkEvidence()  # Of a lost copy.
         self.rival = None  # The lineage of the fork that has stopped it.
@@ -93,6 +118,10 @@ class Server:
     def is_leader(self):
         leader = self.node and self.node.leader
         return leader is not None and self.log.commit_index >= leader.serving_index
+
+    @property
+    def is_idle(self):
+        return not (self._is_writing or self._is_downloading)
 
     @property
     def is_current(self):
@@ -143,6 +172,7 @@ class Server:
             lost_position=self.lost_position,
             min_position=self.tombstone.min_position,
             id_origin=self.id_origin,
+            group_clock_offset=self.group_clock_offset,
         )
         local.trusts_disk = self.trusts_disk
         self.node = Node(local, self.now)
@@ -154,6 +184,26 @@ class Server:
     def confirm_disk(self):
         """As `topicring recover` does."""
         self.local.disk_confirmed_at = self.now
+
+    def take_memory_snapshot(self):
+        """Return a function that resumes the present process, disk and monotonic clock."""
+        assert self.is_idle
+        names = "member_id", "id_origin", "lost_position", "group_clock_offset", "tombstone"
+        fields = {name: getattr(self, name) for name in names}
+        shared = {id(self._group.rng): self._group.rng}
+        memory, image = copy.deepcopy((self.node, self._forks), shared), self.images[-1]
+        snapshot_time = self.now
+
+        def resume_process():
+            vars(self).update(fields, has_copy=True, _is_writing=False, _is_downloading=False)
+            self.node, self._forks = memory
+            self._group.checker.record_resume(self)
+            self.step_clock(snapshot_time - self.now)
+            self.images.append(image)
+            self._timer_time = math.inf
+            self.advance()
+
+        return resume_process
 
     def crash(self):
         self.node = None
@@ -183,7 +233,7 @@ class Server:
         self.start()
 
     def _draw_id(self):
-        self.member_id = next(self._group.new_ids)
+        self.member_id, self.group_clock_offset = next(self._group.new_ids), None
         self._group.peer_names[self.member_id] = self.peer.name
 
     def propose(self, command=b"command", is_routine=False, entry_count=1, is_deferrable=False):
@@ -226,6 +276,7 @@ class Server:
         self.advance()
         return request
 
+    @_replace_expired_id
     def deliver_message(self, sender_id, message, receiver_id=None, stamp=None):
         """As the driver does."""
         if self._group.now < self.paused_until:
@@ -251,6 +302,7 @@ class Server:
         elif self.node.handle_message(sender_id, message, self.now):
             self.advance()
 
+    @_replace_expired_id
     def advance(self):
         self._send_messages(self.node.advance(self.now))
         self._finish_event()
@@ -326,7 +378,7 @@ class Server:
             assert 0 <= kept_count <= len(stored)
             stored = stored[:kept_count] + tuple(entries)
         self.images.append(DiskImage(hard_state, base, stored))
-        self._is_writing = False
+        self._is_writing, self.group_clock_offset = False, self.local.group_clock.offset
         self.node.finish_write()
 
     def _begin_download(self):
@@ -374,6 +426,7 @@ class Group:
         self.get_institution = get_institution
         self._get_host = get_host
         self.has_monotonic_faults = False
+        self.has_memory_snapshots = False  # If set, a member that finds a rollback joins as new.
         self.rng = random.Random(seed)
         self.now = 0.0
         self.delay = delay  # One way.

@@ -1,28 +1,21 @@
 """A virtual machine resumes from an old snapshot of its memory, its disk and its watermark."""
 
-import copy
-
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.unit.raft.core.group import TIMING, Group
 from tests.unit.raft.core.test_recovery import has_leader
 from topicring.raft.core.errors import StateRollbackError
+from topicring.raft.core.group_clock import MAX_TIME_GAP
+from topicring.raft.core.messages import VoteRequest
 
 
-def take_snapshot(group, member_id):
-    """Return a function that resumes the member from its present state."""
-    server = group[member_id]
-    state, image = copy.deepcopy((server.node, server._forks)), server.images[-1]
-    snapshot_time = server.now
+def take_snapshot(group, member_id, age=TIMING.lease_duration):
+    """Return a function that waits for `age`, and resumes the member from its present state."""
+    resume_process = group[member_id].take_memory_snapshot()
 
     def resume_member():
-        group.run_for(TIMING.lease_duration)
-        server.node, server._forks = state
-        server.step_clock(snapshot_time - server.now)
-        server.images.append(image)
-        server._timer_time = float("inf")
-        server.advance()
+        group.run_for(age)
+        resume_process()
 
     return resume_member
 
@@ -65,14 +58,79 @@ def test_witness_of_a_lost_write_does_not_mix_it_with_the_new_log():
         group.run_for(5)
 
 
-@mark_open_bug("no running member has seen the voter's later state")
-def test_unobserved_memory_snapshot_forms_no_quorum_with_lagging_voters():
+def resume_beside_lagging_voters(member_id, age):
+    """Return a group in which only the lagging voters run beside the restored `member_id`."""
     group = start_group_with_lagging_voters()
-    resume_member = take_snapshot(group, 3)
+    resume_member = take_snapshot(group, member_id, age)
     group.commit_write()
-    group[1].crash()
-    group[2].crash()
+    for holder_id in {1, 2, 3} - {member_id}:
+        group[holder_id].crash()
     resume_member()
     group[4].start()
     group[5].start()
-    assert not group.run_for(30, lambda: has_leader(group)), "open bug"
+    return group
+
+
+@pytest.mark.parametrize("member_id", [1, 3], ids=["leader", "follower"])
+def test_unobserved_memory_snapshot_forms_no_quorum_with_lagging_voters(member_id):
+    group = resume_beside_lagging_voters(member_id, MAX_TIME_GAP + 1)
+    commit_index = group[member_id].log.commit_index
+    if group[member_id].is_leader:
+        group[member_id].propose()
+    group.run_for(30)
+    assert not has_leader(group) and group[member_id].member_id != member_id
+    assert all(server.log.commit_index <= commit_index for server in group.running)
+
+    for server in group.servers.values():
+        if server.node is None:
+            server.start()
+    group.run_until_repaired()
+    group.commit_write()
+    assert group.counters["expired_ids"] == 1
+
+
+def test_restored_voter_refuses_a_lagging_candidate():
+    group = resume_beside_lagging_voters(3, MAX_TIME_GAP + 1)
+    group.intercept_messages(lambda sender_id, _, m: sender_id == 3 and type(m) is VoteRequest)
+    assert not group.run_for(30, lambda: has_leader(group))
+    assert group[3].member_id != 3
+
+
+def test_entry_that_a_restored_leader_writes_at_a_forgotten_position_reaches_no_log():
+    group = Group(get_institution=lambda _: "one").start()  # No lease delays its commits.
+    group.run_for(3)
+    group.commit_write(is_routine=True)
+    group.run_for(6)
+    resume_member = take_snapshot(group, 1, MAX_TIME_GAP + 1)
+    group.isolate_members(4, 5)
+    group.commit_write()
+    group[2].crash()
+    group[3].crash()
+    resume_member()
+    group.heal_partitions()
+    index = group[1].propose(b"other", is_routine=True)
+    group.run_for(30)
+    assert group[1].member_id != 1
+    assert all(server.log.last_index < index for server in group.running)
+
+
+def test_snapshot_under_15_s_old_elects_a_leader_without_the_write_if_its_holders_are_silent():
+    """A limit: the 3 running voters see what they would see after a short pause."""
+    group = resume_beside_lagging_voters(3, MAX_TIME_GAP - 1)
+    group.checker.is_enabled = False
+    group.run_until(lambda: group.leader)
+    assert all(entry.command == b"" for entry in group.leader.images[-1].entries)
+
+
+@pytest.mark.parametrize("member_id", [1, 3], ids=["leader", "follower"])
+def test_one_fast_monotonic_clock_expires_no_id(member_id):
+    group = Group().start()
+    group.isolate_members(member_id)
+    group.run_for(5)
+    group[member_id].step_clock(100)
+    group.heal_partitions()
+    group.run_for(5)
+    group.leader.crash()
+    group.run_until(lambda: group.leader)
+    group.commit_write()
+    assert not group.counters["expired_ids"]

@@ -5,6 +5,7 @@ from tests.unit.raft.core.fuzzer import (
     ClockFuzzer,
     ConfirmationFuzzer,
     RotatingFuzzer,
+    SnapshotFuzzer,
     StreamFuzzer,
     run_seeds,
 )
@@ -49,3 +50,7 @@ def test_faulty_clocks_cause_no_stale_lease():
 def test_random_faults_during_a_stream_of_routine_writes_keep_the_invariants():
     counters = run_seeds(range(1, 20, 2), StreamFuzzer)  # Odd seeds have 5 voters.
     assert counters["fast_path_appends"] > 3 * counters["commits"] > 3000
+
+
+def test_group_is_safe_while_a_voter_resumes_from_memory_snapshots():
+    assert run_seeds(range(50, 66), SnapshotFuzzer)["expired_ids"] > 0

@@ -2,7 +2,10 @@ import asyncio
 
 import pytest
 
+from tests.simulation.network import Partition
 from tests.unit.raft.driver.cluster import run_in_simulation
+from topicring.model.errors import OutcomeUnknownError
+from topicring.raft.core.errors import IdExpiredError
 from topicring.raft.core.state import Configuration, Entry, HardState, SnapshotPoint
 from topicring.raft.driver.watermark import Watermark, is_rolled_back
 from topicring.raft.storage.disk import Identity, Snapshot, StoredReplica
@@ -70,3 +73,20 @@ async def test_power_cut_loses_nothing_and_the_new_id_survives_a_restart(cluster
         assert server.log.identity == identity != server.identity
     await cluster.wait_until_converged()
     assert cluster[1].machine.commands == [b"first", b"second"]
+
+
+@run_in_simulation
+async def test_leader_whose_clocks_stopped_continues_under_a_new_id_without_its_last_entry(cluster):
+    await cluster.found_group()
+    server, last_index = cluster[1], cluster[1].log.last_index
+    cluster.fabric.add_partition(partition := Partition(frozenset([server.peer.name])))
+    proposal = asyncio.ensure_future(server.propose(b"uncommitted"))
+    await asyncio.sleep(0.1)
+    await server.host.stop_clock(20.0, stop_wall_clock=True)
+    cluster.fabric.remove_partition(partition)
+    with pytest.raises(OutcomeUnknownError):
+        await proposal
+    await cluster.wait_until(lambda: server.failures)
+    assert isinstance(server.failures.pop(), IdExpiredError)
+    await server.restart()
+    assert (server.log.is_admitted, server.log.last_index) == (False, last_index)

@@ -1,0 +1,112 @@
+/* Voters that resume from memory snapshots: raft/core/group_clock.py, raft/driver/id_check.py.
+ *
+ * Property: each quorum of valid ids that elects, commits or answers a poll has the acknowledged
+ * write. The limits of docs/promises.md are left out: a snapshot is over 15 s old, and of several
+ * restored voters, each has a stall or a corrected wall clock, and some voter still has the write.
+ *
+ * All 5 voters are snapshotted before the write, with open links. Any 3 acknowledge it. Up to
+ * RESTORED voters resume, at any times. Any voter may be silent at any step. A wall clock may also
+ * step without a resume, which must expire no id while 4 voters answer.
+ */
+
+#define VOTERS 5
+#define ALL 31
+#define HAS(set, voter) (((set) >> (voter)) & 1)
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+
+/* Sets of voters. */
+byte holders, restored, expired;
+byte behind;  /* Their monotonic clocks, and so their group clocks, have lost the snapshot's age. */
+byte stalled;  /* Their monotonic clocks have jumped, and they have not checked that yet. */
+byte stepped;  /* Their wall clocks have stepped, and they have not checked that yet. */
+byte set;
+bool is_acknowledged;
+bool is_alone;  /* No further voter may resume. */
+
+#if defined(WITHOUT_STALL_CHECK)
+#define ACTIVE (ALL & ~expired & ~stepped)
+#elif defined(WITHOUT_STEP_CHECK)
+#define ACTIVE (ALL & ~expired & ~stalled)
+#else
+#define ACTIVE (ALL & ~expired & ~stalled & ~stepped)
+#endif
+
+#ifdef WITHOUT_LOG_COMPARISON
+#define HAS_LATEST_LOG(voter) true
+#else
+#define HAS_LATEST_LOG(voter) (HAS(holders, voter) || !holders)
+#endif
+
+/* Those of `set` that answer under their ids, with the group clock of `voter`. */
+#define CONFIRMING(voter) (set & ~expired & (HAS(behind, voter) -> behind : ~behind))
+#ifdef WITHOUT_FOURTH_VOTER
+#define IS_CONFIRMED(voter) (COUNT(CONFIRMING(voter)) >= 3)
+#else
+#define IS_CONFIRMED(voter) (COUNT(CONFIRMING(voter)) >= 4)
+#endif
+
+inline resume_voter() {
+    restored = restored | 1 << _pid;
+    holders = holders & ~(1 << _pid)
+}
+
+#define CAN_RESUME (is_acknowledged && !HAS(restored | expired, _pid) && !is_alone)
+
+active [VOTERS] proctype run_voter() {
+end:
+    do
+    :: d_step {  /* Resume with a stall. */
+        CAN_RESUME && COUNT(restored) < RESTORED -> resume_voter(); stalled = stalled | 1 << _pid
+    }
+    :: d_step {  /* Resume, and have the wall clock corrected. */
+        CAN_RESUME && COUNT(restored) < RESTORED ->
+        resume_voter(); behind = behind | 1 << _pid; stepped = stepped | 1 << _pid
+    }
+    :: d_step {  /* Resume with both clocks as they were. */
+        CAN_RESUME && !restored -> resume_voter(); behind = 1 << _pid; is_alone = true
+    }
+    :: d_step { !restored && !stalled -> stepped = 1 << _pid }
+    :: d_step { _pid == 0 && !stepped -> stalled = ALL }  /* All are paused. */
+    :: d_step {  /* Check a stall. Any voter may be silent. */
+        HAS(stalled, _pid) -> expired = expired | 1 << _pid
+    }
+    :: d_step {  /* All voters answer all checks of a stall. */
+        _pid == 0 && stalled == ALL && !expired && !behind ->
+        for (set : 0 .. VOTERS - 1) {
+            expired = expired | (HAS_LATEST_LOG(set) -> 0 : 1 << set)
+        }
+        set = 0; stalled = 0
+    }
+    :: atomic {  /* The voters in `set` answer its check. */
+        HAS(stepped & ~expired, _pid) ->
+        select (set : 0 .. ALL);
+        if
+        :: IS_CONFIRMED(_pid)
+        :: else -> assert(restored || expired || COUNT(set) < 4); expired = expired | 1 << _pid
+        fi;
+        stepped = stepped & ~(1 << _pid);
+        set = 0
+    }
+    od
+}
+
+active proctype form_quorums() {
+end:
+    do
+    :: atomic {
+        select (set : 0 .. ALL);
+        if
+        :: COUNT(set) < 3 || (set & ~ACTIVE)
+        :: else ->
+            if
+            :: !is_acknowledged -> holders = set; is_acknowledged = true
+#ifndef WITHOUT_GROUP_CLOCK
+            :: (set & behind) && COUNT(set & ~behind) >= 2 -> expired = expired | (set & behind)
+#endif
+            :: else -> assert(set & holders || !holders)
+            fi
+        fi;
+        set = 0
+    }
+    od
+}

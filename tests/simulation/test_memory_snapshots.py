@@ -1,0 +1,218 @@
+"""Voters resume from memory snapshots, stall, or have their wall clocks stepped."""
+
+import asyncio
+import contextlib
+import math
+from unittest import mock
+
+import pytest
+
+from tests.simulation.memory_snapshot import CLOCK_MODES, MemorySnapshot
+from tests.simulation.scheduler import SimulationError
+from tests.simulation.script import run_script
+from topicring.raft.core import clocks, group_clock
+from topicring.raft.driver import driver
+
+SNAPSHOT_AGE = 20.0
+HOUR = 3600.0
+
+
+def get_member_ids(nodes):
+    return [node.replica.identity.member_id for node in nodes]
+
+
+def get_first_group(controller):
+    """Return the voters of the first group, its leader first, and one of its keys."""
+    group_id = controller.get_group_ids()[0]
+    return controller.get_voters(group_id), controller.get_key(controller.get_interval(group_id))
+
+
+async def wait_until_ready(controller, nodes):
+    await controller.exchange.wait_until(lambda: all(node.is_ready for node in nodes))
+
+
+async def forget_write(controller, key, restored, holders, lagging, clock_mode, age=SNAPSHOT_AGE):
+    """Acknowledge a write without `lagging`. Then `holders` crash, and `restored` forget it."""
+    await asyncio.sleep(2)
+    snapshots = [MemorySnapshot(controller.exchange, node, clock_mode) for node in restored]
+    end_time = controller.exchange.scheduler.now + age
+    for node in lagging:
+        node.kill()
+    await wait_until_ready(controller, [*restored, *holders])
+    await controller.update_key(key, restored[0])
+    await asyncio.sleep(end_time - controller.exchange.scheduler.now)
+    for node in holders:
+        node.host.pause(stop_clock=False)
+    for snapshot in snapshots:
+        snapshot.restore()
+    for node in lagging:
+        node.start()
+
+
+async def read_repeatedly(controller, key, nodes, duration):
+    """Return whether any of `nodes` has answered. The history checks each answer."""
+    end_time, has_answer = controller.exchange.scheduler.now + duration, False
+    while controller.exchange.scheduler.now < end_time:
+        running = [node for node in nodes if node.peer]
+        reads = (controller.read_replica(key, node, node, timeout=0.2) for node in running)
+        has_answer |= any(await asyncio.gather(*reads))
+        await asyncio.sleep(0.05)
+    return has_answer
+
+
+async def check_range_waits_for_holders(controller, key, restored, holders, lagging):
+    nodes = [*restored, *lagging]
+    assert not await read_repeatedly(controller, key, nodes, 12.0)
+    assert not any(node.is_leader for node in nodes)
+    for node in holders:
+        node.host.resume()
+    await wait_until_ready(controller, [*nodes, *holders])
+    assert await controller.client.get_descriptor(key, restored[0])
+    for node in restored:
+        node.host.synchronize_wall_clock()
+
+
+def run_restore_of_one_voter(restored_index, clock_mode, age=SNAPSHOT_AGE, **options):
+    async def script(controller):
+        voters, key = get_first_group(controller)
+        restored = [voters.pop(restored_index)]
+        holders, lagging, old_ids = voters[:2], voters[2:], get_member_ids(restored)
+        await forget_write(controller, key, restored, holders, lagging, clock_mode, age)
+        await check_range_waits_for_holders(controller, key, restored, holders, lagging)
+        assert get_member_ids(restored) != old_ids
+
+    run_script(script, [5, 5], request_rate=0.001, **options)
+
+
+@pytest.mark.parametrize("institution_count", [0, 1], ids=["leases", "quorum reads"])
+@pytest.mark.parametrize("clock_mode", CLOCK_MODES)
+@pytest.mark.parametrize("restored_index", [0, 1], ids=["leader", "follower"])
+def test_restored_voter_forms_no_quorum_with_lagging_voters(
+    restored_index, clock_mode, institution_count
+):
+    run_restore_of_one_voter(restored_index, clock_mode, institution_count=institution_count)
+
+
+@pytest.mark.parametrize("clock_mode", CLOCK_MODES)
+def test_restored_voter_gives_a_stale_answer_if_no_time_gap_expires_its_id(clock_mode):
+    with contextlib.ExitStack() as patches:
+        for module in (group_clock, clocks, driver):
+            patches.enter_context(mock.patch.object(module, "MAX_TIME_GAP", math.inf))
+        with pytest.raises(SimulationError, match="ViolationError"):
+            run_restore_of_one_voter(1, clock_mode)
+
+
+def test_snapshot_under_15_s_old_can_give_a_stale_answer_while_the_other_holders_are_silent():
+    """A limit: the 3 running voters see what they would see after a short pause."""
+    with pytest.raises(SimulationError, match="ViolationError"):
+        run_restore_of_one_voter(1, "wall_corrected", age=12.0)
+
+
+@pytest.mark.parametrize("clock_mode", ["wall_corrected", "both_advanced"])
+def test_restored_majority_waits_for_the_silent_voters(clock_mode):
+    async def script(controller):
+        voters, key = get_first_group(controller)
+        restored, holders = voters[:3], voters[3:]
+        await forget_write(controller, key, restored, holders, [], clock_mode)
+        await check_range_waits_for_holders(controller, key, restored, holders, [])
+
+    run_script(script, [5, 5], request_rate=0.001)
+
+
+@pytest.mark.parametrize("clock_mode", CLOCK_MODES)
+def test_group_whose_voters_are_all_restored_continues_from_the_snapshot(clock_mode):
+    """A limit: no disk and no process has the later write."""
+
+    async def script(controller):
+        voters, key = get_first_group(controller)
+        await forget_write(controller, key, voters, [], [], clock_mode)
+        await read_repeatedly(controller, key, voters, 12.0)
+
+    with pytest.raises(SimulationError, match="ViolationError"):
+        run_script(script, [5, 5], request_rate=0.001)
+
+
+@pytest.mark.parametrize(
+    ("voter_count", "paused_count", "expired_count"), [(5, 1, 1), (5, 4, 4), (3, 2, 2), (5, 5, 0)]
+)
+def test_long_pause_changes_each_id_at_most_once_and_needs_no_operator(
+    voter_count, paused_count, expired_count
+):
+    async def script(controller):
+        voters, key = get_first_group(controller)
+        paused, old_ids = voters[:paused_count], get_member_ids(voters)
+        for node in paused:
+            node.process.pause()
+        await asyncio.sleep(SNAPSHOT_AGE)
+        for node in paused:
+            node.process.resume()
+        await asyncio.sleep(1)
+        new_ids = get_member_ids(voters)
+        assert set(old_ids) - set(new_ids) == set(old_ids[:expired_count])
+        await wait_until_ready(controller, voters)
+        await controller.update_key(key, paused[0])
+        assert get_member_ids(voters) == new_ids
+
+    run_script(script, [voter_count])
+
+
+def test_restored_voter_loses_its_id_if_all_others_have_stalled_too():
+    async def script(controller):
+        (leader, restored, holder, *lagging), key = get_first_group(controller)
+        await asyncio.sleep(2)
+        snapshot = MemorySnapshot(controller.exchange, restored, "both_advanced")
+        await wait_until_ready(controller, [restored])
+        await controller.update_key(key, leader)
+        others, old_ids = [leader, holder, *lagging], get_member_ids([restored])
+        for node in others:
+            node.process.pause()
+        await asyncio.sleep(SNAPSHOT_AGE)
+        snapshot.restore()
+        for node in others:
+            node.process.resume()
+        assert await read_repeatedly(controller, key, [restored, *others], 5.0)
+        assert get_member_ids([restored]) != old_ids
+
+    run_script(script, [5], request_rate=0.001)
+
+
+@pytest.mark.parametrize("step", [-HOUR, HOUR])
+@pytest.mark.parametrize("stepped_count", [1, 3])
+@pytest.mark.parametrize("dead_count", [0, 2])
+def test_step_of_wall_clocks_alone_changes_no_id(dead_count, stepped_count, step):
+    async def script(controller):
+        voters, key = get_first_group(controller)
+        live, dead = voters[: 5 - dead_count], voters[5 - dead_count :]
+        for node in dead:
+            node.kill()
+        await asyncio.sleep(10)
+        old_ids, term = get_member_ids(live), live[0].replica.log.term
+        for error in (step, 0.0):
+            for node in live[:stepped_count]:
+                node.host.wall_clock_error = error
+            assert await read_repeatedly(controller, key, live, 5.0)
+        await controller.update_key(key, live[0])
+        assert (get_member_ids(live), live[0].replica.log.term) == (old_ids, term)
+        for node in dead:
+            node.start()
+
+    run_script(script, [5], request_rate=0.001)
+
+
+def test_clock_that_stays_wrong_changes_the_id_only_once():
+    async def script(controller):
+        voters, key = get_first_group(controller)
+        node, old_ids = voters[1], get_member_ids(voters)
+        await node.host.stop_clock(HOUR / 100, stop_wall_clock=True)
+        await controller.exchange.wait_until(lambda: node.replica and node.is_ready)
+        await asyncio.sleep(5)
+        new_ids = get_member_ids(voters)
+        assert set(old_ids) - set(new_ids) == {old_ids[1]}
+        node.kill()
+        node.start()
+        await asyncio.sleep(60)
+        await controller.update_key(key, voters[0])
+        assert get_member_ids(voters) == new_ids
+        node.host.synchronize_wall_clock()
+
+    run_script(script, [5], request_rate=0.001)
