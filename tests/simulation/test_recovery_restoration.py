@@ -114,6 +114,27 @@ def test_a_grant_must_name_the_serving_group_and_the_restored_copy(harness):
         assert len(operator.peer.membership.fences.fences) == 1
 
 
+@pytest.mark.parametrize("is_written", [False, True])
+def test_keys_that_have_moved_since_they_restarted_empty_are_restored(harness, is_written):
+    @harness.run_test
+    async def run_steps():
+        stopped, neighbours = await harness.start_groups(2)
+        group, expected_keys = format_group(stopped[0]), harness.list_stored_keys()
+        lost_interval = stopped[0].replica.state.interval
+        await return_after_recovery(harness, neighbours[0], stopped)
+        assert list(await collect_notices(harness)) == [group]
+        if is_written:
+            await harness.register_rows(400)
+        harness.is_balancing = True
+        await harness.wait_until(lambda: len(harness.get_groups()) == 2)
+        await harness.wait_until_settled()
+        harness.is_balancing = False
+        expected_keys += (key for key in harness.list_stored_keys() if key not in lost_interval)
+        await restore_group(neighbours[0], group)
+        assert bool(await collect_notices(harness)) == is_written
+        assert harness.list_stored_keys() == sorted(set(expected_keys))
+
+
 def test_the_other_keys_of_the_replaced_group_keep_their_writes_under_load(harness):
     @harness.run_test
     async def run_steps():

@@ -7,11 +7,12 @@ from collections.abc import AsyncGenerator, Iterable, Iterator
 from msgspec.structs import replace
 
 from topicring.curve.interval import KEY_SPACE, Interval
+from topicring.membership.fence import Fence
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.membership.retention import RetentionSpaceError
 from topicring.model.errors import UnavailableError
 from topicring.model.manifest import Manifest
-from topicring.model.request_id import get_issue_time
+from topicring.model.request_id import get_issue_time, get_issue_time_ms
 from topicring.model.ring import PeerInfo
 from topicring.raft.core.forks import build_lineage
 from topicring.raft.core.log import EntryLog
@@ -26,6 +27,7 @@ from topicring.recovery.messages import (
 )
 from topicring.replica.commands import DecodedCommand, decode_command
 from topicring.replica.context import ReplicaContext
+from topicring.replica.history import RequestHistory, filter_records
 from topicring.replica.machine import apply_command
 from topicring.replica.replica import Replica
 from topicring.replica.state import RangeState
@@ -98,7 +100,15 @@ class CopyReader:
 
     async def inspect_copy(self, identity: Identity) -> StateSummary:
         state, committed_requests = await self._replay_log(identity)
-        return replace(summarize_state(state), committed_requests=committed_requests)
+        fences = self._membership.fences.fences
+        unwritten_intervals = await self._context.runtime.run_in_worker(
+            lambda: list(_find_unwritten_intervals(state.history, fences))
+        )
+        return replace(
+            summarize_state(state),
+            committed_requests=committed_requests,
+            unwritten_intervals=unwritten_intervals,
+        )
 
     async def find_missing_requests(self, search: RequestSearch) -> list[bool]:
         """A history keeps each request that it has applied, until its issue time has expired."""
@@ -184,6 +194,23 @@ def list_commands(
     for entry in stored.entries:
         if entry.command:
             yield entry.index, decode_command(entry.command, manifest.dimensions)
+
+
+def _find_unwritten_intervals(
+    history: RequestHistory, fences: Iterable[Fence]
+) -> Iterator[tuple[int, Interval]]:
+    """Each write after a recovery has a later issue time, and its record moves with its keys."""
+    for fence in fences:
+        if fence.survey_time is None:
+            continue
+        floor_ms = int(fence.survey_time * 1000)
+        has_evicted_records = any(last > floor_ms for _, last in history.evicted_spans)
+        if has_evicted_records or get_issue_time_ms(history.floor) < floor_ms:
+            continue
+        records = {k: r for k, r in history.records.items() if get_issue_time_ms(k) > floor_ms}
+        for restoration in fence.restorations:
+            if not any(filter_records(records, restoration.interval)):
+                yield fence.generation, restoration.interval
 
 
 def _sample_requests(state: RangeState) -> dict[bytes, int]:

@@ -1,13 +1,17 @@
 """Tells the operator of a quarantined copy with writes that its range lacks."""
 
 import asyncio
+import dataclasses
 import logging
 
+from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.gossip.gossip import Gossip
 from topicring.membership.fence import Fence
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.errors import TopicringError
+from topicring.recovery.copies import COPY_TIMEOUT
+from topicring.recovery.messages import INSPECT_COPY
 from topicring.recovery.quarantine import summarize_quarantined_copy
 from topicring.recovery.ranking import Copy, list_copies
 from topicring.recovery.redundancy import list_owners
@@ -34,6 +38,7 @@ class LostCopyMonitor:
         self._added_count = -1  # That of the `QuarantineStore` when `_holders` were read.
         self._holders: dict[str, SurveyedCopy | None] = {}  # By directory. None if it is corrupt.
         self._compared_fences: list[Fence] | None = None  # None until every owner has answered.
+        self._replayed_names: set[str] = set()  # Their holders have a complete `StateSummary`.
         self._notices: list[str] = []
 
     def get_warning(self) -> str | None:
@@ -60,6 +65,7 @@ class LostCopyMonitor:
                 name: await summarize_quarantined_copy(self._context, store, name) for name in names
             }
             self._added_count, self._compared_fences = added_count, None
+            self._replayed_names.clear()
 
     async def _compare_copies(self) -> None:
         if (fences := self._membership.fences.fences) == self._compared_fences:
@@ -72,14 +78,29 @@ class LostCopyMonitor:
             owners = await self._fetch_owners(copies)
             owned = IntervalSet(owner.interval for owner in owners)
             has_all_owners &= not any(owned.find_gaps(copy.interval) for copy in copies)
-            choices = find_lost_copies([holder], owners, self._membership.fences.fences)
-            if lost := ", ".join(map(str, IntervalSet(c.interval for c in choices if c.copy))):
+            if lost := ", ".join(map(str, await self._find_lost_intervals(name, holder, owners))):
                 notices.append(
                     f"{name} in the data directory has writes to {lost} that the ring lacks, and "
                     "they may have been acknowledged. To revert to that copy, run `topicring "
                     f"recover --restore {holder.group_id:016x}`; otherwise move it elsewhere"
                 )
         self._notices, self._compared_fences = notices, fences if has_all_owners else None
+
+    async def _find_lost_intervals(
+        self, name: str, holder: SurveyedCopy, owners: list[Copy]
+    ) -> list[Interval]:
+        """Replay the whole copy only if its summary cannot rule them out."""
+
+        def compare_copy() -> list[Interval]:
+            choices = find_lost_copies([holder], owners, self._membership.fences.fences)
+            return list(IntervalSet(choice.interval for choice in choices if choice.copy))
+
+        if name not in self._replayed_names and compare_copy():
+            endpoint, identity = self._context.endpoint, holder.member.identity
+            state = await endpoint.call(endpoint.local, INSPECT_COPY, identity, COPY_TIMEOUT)
+            self._holders[name] = holder = dataclasses.replace(holder, state=state)
+            self._replayed_names.add(name)
+        return compare_copy()
 
     async def _fetch_owners(self, copies: list[Copy]) -> list[Copy]:
         leaders = []

@@ -28,6 +28,8 @@ class StateSummary(msgspec.Struct, array_like=True):
     is_written: bool = True  # As in `CopyVersion`.
     # The row counts of the last requests that an inspected log knows as committed, by request key.
     committed_requests: dict[bytes, int] = {}
+    # Of an inspected log: the keys that it has not written since the fence of that generation.
+    unwritten_intervals: list[tuple[int, Interval]] = []
 
 
 class MemberReport(msgspec.Struct, array_like=True):

@@ -11,18 +11,16 @@ from topicring.membership.liveness import find_leaderless_ids
 from topicring.membership.quarantine_store import CopyOrigin, QuarantineStore
 from topicring.model.errors import TopicringError
 from topicring.model.ring import COPY_COUNT, get_live_members
-from topicring.raft.storage.disk import CorruptDataError, StoredReplica
+from topicring.raft.storage.disk import CorruptDataError
 from topicring.recovery.copies import (
     describe_stored_copy,
     list_commands,
     load_quarantined_copy,
     summarize_state,
 )
-from topicring.recovery.messages import StateSummary
 from topicring.recovery.ranking import list_copies
 from topicring.recovery.redundancy import is_redundant
 from topicring.recovery.survey import SurveyedCopy, fetch_survey_replies
-from topicring.replica.commands import Write
 from topicring.replica.context import ReplicaContext
 from topicring.replica.ownership import predict_ownership
 from topicring.replica.state import RangeState
@@ -139,20 +137,17 @@ async def summarize_quarantined_copy(
     context: ReplicaContext, store: QuarantineStore, name: str
 ) -> SurveyedCopy | None:
     """Return None if it is corrupt. It reads no rows: a peer that lacks space may lack memory."""
-
-    def build_summary(stored: StoredReplica) -> StateSummary:
-        header = RangeState.decode_header(context.manifest, stored.snapshot.segments)
-        state = predict_ownership(header, list_commands(stored, context.manifest))
-        is_written = header.written_generation >= state.generation or any(
-            isinstance(command, Write) for _, command in list_commands(stored, context.manifest)
-        )
-        return replace(summarize_state(state), is_written=is_written)
-
+    manifest = context.manifest
     try:
         stored = await load_quarantined_copy(context, name)
-        summary = await context.runtime.run_in_worker(lambda: build_summary(stored))
+        state = await context.runtime.run_in_worker(
+            lambda: predict_ownership(
+                RangeState.decode_header(manifest, stored.snapshot.segments),
+                list_commands(stored, manifest),
+            )
+        )
     except CorruptDataError:
         return None
     is_diverged = store.origins.get(stored.identity) is CopyOrigin.DIVERGED
     report = replace(describe_stored_copy(stored, context.endpoint.local), is_diverged=is_diverged)
-    return SurveyedCopy(report, summary, is_quarantined=True)
+    return SurveyedCopy(report, summarize_state(state), is_quarantined=True)

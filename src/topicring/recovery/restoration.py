@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from topicring.curve.interval import Interval
 from topicring.gossip.range_map import Route
-from topicring.membership.fence import Fence, Restoration
+from topicring.membership.fence import Fence, Restoration, build_histories, find_origin
 from topicring.model.errors import InvalidRequestError, UnavailableError
 from topicring.model.ring import PeerInfo
 from topicring.raft.core import rules
@@ -42,16 +42,28 @@ def find_lost_copies(
 
 def _has_lost_writes(copy: Copy, owner: Copy, part: Interval, fences: Sequence[Fence]) -> bool:
     """A copy may not know that its last writes were acknowledged, so each one counts."""
-    own = copy.describe_source(part)
-    for fence in fences:
-        is_origin = fence.generation == copy.version.generation and fence.overlaps(part)
-        if is_origin and not copy.holder.state.is_written:
-            own = fence.find_restoration(part)  # It has only what it was founded on.
+    own = _find_unchanged_source(copy, part, fences) or copy.describe_source(part)
     sources = trace_sources(own.version.generation, owner, part, fences)
     if copy.holder.member.is_diverged:  # A later position of its group does not include it.
         logs = {(each.version.generation, each.position) for each in sources}
         return (own.version.generation, own.position) not in logs
     return not all(_includes(source, own) for source in sources)
+
+
+def _find_unchanged_source(
+    copy: Copy, part: Interval, fences: Sequence[Fence]
+) -> Restoration | None:
+    """Return what a recovery gave the history of `copy` for `part`, if no write has followed."""
+    if (origin := find_origin(fences, copy.version.generation)) is None:
+        return None
+    history = build_histories(fences)[origin.generation]
+    fence = next((f for f in fences if f.generation in history and f.overlaps(part)), None)
+    if fence and any(
+        generation == fence.generation and interval.covers(part)
+        for generation, interval in copy.holder.state.unwritten_intervals
+    ):
+        return fence.find_restoration(part)
+    return None
 
 
 def _includes(source: Restoration, own: Restoration) -> bool:

@@ -158,8 +158,6 @@ class RangeState:
             header = msgspec.msgpack.decode(first, type=_Header)
             state.interval, state.generation = header.interval, header.generation
             state.outgoing, state.incoming = header.outgoing, header.incoming
-            written = header.written_generation
-            state.written_generation = header.generation if written is None else written
         return state
 
     @classmethod
