@@ -23,6 +23,8 @@ LARGE_BOUNDS = [
     ("watermark", "IDS=3 STATES=2"),
     ("disks", "PEERS=4 SLOTS=3 FAULTY=1 ENTRIES=5 FAULTS=1"),
     ("disks", "PEERS=3 SLOTS=3 FAULTY=1 ENTRIES=6 FAULTS=3"),
+    ("disks", "PEERS=4 SLOTS=4 FAULTY=1 ENTRIES=4 FAULTS=2"),
+    ("disks", "PEERS=5 SLOTS=5 FAULTY=0 ENTRIES=4 FAULTS=3"),
     ("evidence", "PEERS=5 ENTRIES=5"),
     ("copies", "ENTRIES=6"),
     ("forks", "LENGTH=4"),

@@ -293,6 +293,7 @@ def _print_partition_hint() -> None:
 def _print_recovery_hint() -> None:
     print_line()
     print_line("A range with no live leader is unavailable. Restart or reconnect its voters.")
+    print_line("`topicring status` on one of its members names the missing ones, and the remedy.")
     print_line("If most of them are permanently lost, run `topicring recover` on a peer's host.")
 
 
