@@ -188,6 +188,24 @@ async def test_confirmation_does_not_cover_a_voter_that_rebooted_after_the_plan(
     missing.start()
 
 
+def test_elector_that_is_still_copying_gets_a_snapshot_before_the_first_commit(harness):
+    """The recovery entry needs that elector, and no member can apply anything before it."""
+
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1, founder_count=3)
+        nodes += harness.add_nodes(2)
+        await harness.wait_until_settled()
+        copying = nodes[-1]
+        copying.kill()
+        copying.drive.wipe()
+        copying.start()
+        await harness.wait_until(lambda: copying.stored_identity, 0.0001)
+        assert not copying.drive.image.replica.snapshot.point.index
+        reboot_nodes(nodes)
+        await harness.check_nothing_is_lost()
+
+
 def test_majority_that_knows_its_fence_gets_no_election(harness):
     @harness.run_test
     async def run_steps():
