@@ -34,7 +34,7 @@ class SourceReply(msgspec.Struct, frozen=True, array_like=True):
     # None if the state does not fit. The sender's log may be too old to list it.
     source: Member | None
     term: int
-    min_index: int  # The leader's log continues from here, and has no later applied members.
+    min_index: int  # The leader's log continues from here. It includes the applied configuration.
     size: StateSize
 
 

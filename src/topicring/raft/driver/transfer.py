@@ -155,11 +155,9 @@ class SnapshotSource:
             )
 
         members = [each.member for each in (leader.tracker.own, *followers)]
-        # A new copy must include its admission. With less, it would lack entries that its peer had
-        # synced on a lost disk, and an operator would truthfully confirm it.
-        min_index = max(local.log.base_index, local.log.get_active_configurations()[0].index)
-        if any(elector.member.id == request.sender_id for elector in leader.tracker.electors):
-            min_index = local.log.base_index  # No later entry is applied before it has a copy.
+        # Without its admission, a new copy could lack entries that its peer had synced on a lost
+        # disk. An index that is not yet applied would block a first commit that needs this copy.
+        min_index = max(local.log.base_index, self._applier.configuration.index)
         return SourceReply(min(members, key=rank_source), local.term, min_index, size)
 
     async def serve_chunk(self, request: ChunkRequest) -> Chunk:
