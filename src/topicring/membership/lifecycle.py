@@ -556,10 +556,9 @@ class MembershipLifecycle:
         state.incoming = request.incoming
         identity = Identity(request.ring_id, request.group_id, member_id)
         segments = list(state.capture_snapshot())
-        disk, is_first_group = self._context.disk, request.incoming is None
         try:
             await self._open_replica(
-                await create_founder(disk, identity, request.members, segments, is_first_group)
+                await create_founder(self._context.disk, identity, request.members, segments)
             )
         finally:
             self._founding = None

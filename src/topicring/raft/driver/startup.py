@@ -9,7 +9,7 @@ import msgspec
 
 from topicring.model.ring import Member, generate_id
 from topicring.raft.core.modes import set_best_mode
-from topicring.raft.core.state import Configuration, HardState, IdOrigin, Settings, SnapshotPoint
+from topicring.raft.core.state import Configuration, HardState, IdOrigin, SnapshotPoint
 from topicring.raft.driver import watermark
 from topicring.raft.driver.watermark import Watermark
 from topicring.raft.storage.disk import CorruptDataError, Disk, Identity, Snapshot, StoredReplica
@@ -84,17 +84,12 @@ def continue_watermark(
 
 
 async def create_founder(
-    disk: Disk,
-    identity: Identity,
-    members: Sequence[Member],
-    segments: Iterable[bytes],
-    is_first_group: bool = False,
+    disk: Disk, identity: Identity, members: Sequence[Member], segments: Iterable[bytes]
 ) -> StoredReplica:
     """Store the first state of a group. All founders must pass equal `members` and `segments`."""
     if not any(member.is_voter for member in members):
         raise ValueError(f"members of group {identity.group_id} must include a voter")
-    settings = Settings(is_first_group=is_first_group)
-    point = SnapshotPoint(1, 1, set_best_mode(Configuration(1, tuple(members), settings)))
+    point = SnapshotPoint(1, 1, set_best_mode(Configuration(1, tuple(members))))
     return await _create_replica(disk, identity, Snapshot(point, tuple(segments)))
 
 
