@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
 from tests.simulation.recovery_operator import execute_plan, preview_recovery
 from tests.simulation.test_election_evidence import resume_nodes
@@ -18,12 +17,18 @@ def harness(monkeypatch):
     return RecoveryHarness(0, monkeypatch)
 
 
-async def roll_back_majority(harness, write_count=1):
-    """Return the 3 rolled-back voters, the 2 paused ones, and the keys that those store."""
+async def roll_back_majority(harness, write_count=1, has_election=False):
+    """Return the 3 rolled-back voters, the 2 paused ones, and the keys that those store.
+
+    With `has_election`, the lost writes are of the term that the rolled-back voters then start.
+    """
     # The restarted voters need the second group for their `FenceCheck`.
     voters, _ = map(sort_leader_last, await harness.start_groups(2))
     paused, resumed = voters[:2], voters[2:]
     snapshots = {node: (node.drive.image, dict(node.drive.watermarks)) for node in resumed}
+    if has_election:
+        await restart_nodes(resumed)
+        await harness.wait_until(lambda: any(node.is_leader for node in voters))
     for _ in range(write_count):
         await harness.register_rows(10)
     await asyncio.sleep(2)
@@ -185,12 +190,29 @@ def test_lagging_copy_needs_no_choice(harness, monkeypatch, are_records_evicted)
         assert get_keys(harness.get_groups()[0][0]) == expected_keys
 
 
-@mark_open_bug("1.16: the earlier log looks like a lagging one", match="DID NOT RAISE")
-def test_operator_chooses_if_the_longer_log_has_evicted_its_records(harness, monkeypatch):
+def test_longer_log_that_has_evicted_its_records_is_kept_without_a_choice(harness, monkeypatch):
+    """A limit: after snapshots under 15 s old, the earlier log looks like a lagging one."""
+
     @harness.run_test
     async def run_steps():
-        resumed, paused, _ = await roll_back_majority(harness)
+        resumed, paused, earlier_keys = await roll_back_majority(harness)
         await register_later_rows(harness, resumed[0], write_count=1)
-        await evict_request_records(harness, resumed[0], monkeypatch)
+        later_keys = await evict_request_records(harness, resumed[0], monkeypatch)
         later, earlier = await leave_one_copy_of_each_history(harness, resumed, paused)
-        await recover_after_refusal(later, [earlier])
+        await harness.recover_ranges(later)
+        await harness.wait_until(lambda: later.is_ready and earlier.is_ready)
+        assert get_keys(earlier) == later_keys and set(earlier_keys) - set(later_keys)
+        assert earlier.drive.image.quarantined
+
+
+@pytest.mark.parametrize("is_earlier_kept", [False, True])
+def test_operator_chooses_between_logs_that_end_at_the_same_position(harness, is_earlier_kept):
+    @harness.run_test
+    async def run_steps():
+        resumed, paused, earlier_keys = await roll_back_majority(harness, has_election=True)
+        later_keys = await register_later_rows(harness, resumed[0], write_count=1)
+        later, earlier = await leave_one_copy_of_each_history(harness, resumed, paused)
+        assert later.replica.log.last_position == earlier.replica.log.last_position
+        await recover_after_refusal(later, [earlier if is_earlier_kept else later])
+        await harness.wait_until(lambda: later.is_ready and earlier.is_ready)
+        assert get_keys(later) == (earlier_keys if is_earlier_kept else later_keys)

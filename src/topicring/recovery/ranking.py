@@ -210,6 +210,8 @@ def _has_all_writes(own: SurveyedCopy, other: SurveyedCopy) -> bool:
     # A command of a later term may follow the loss of any entry of `other`.
     if own_position[0] > other.member.last_position[0] or _has_lost_writes(other, own):
         return False
+    if _has_lost_writes(own, other) and own.member.last_position == other.member.last_position:
+        return False  # Each has entries where the other has different ones.
     # A resumed leader reuses the positions of its own term, so the issue times must agree too.
     return other_position <= own_position and (
         (other.state.last_write_time or 0) <= (own.state.last_write_time or 0)

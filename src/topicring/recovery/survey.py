@@ -236,22 +236,33 @@ async def _inspect_copies(
     distinct: dict[object, MemberReport] = {}
     for report in ranked:
         # Of two equal logs, only one may know that a write which the best log lacks has committed.
+        # And after a memory snapshot, two logs can differ although both end at the best position.
         is_best = report.last_position == ranked[0].last_position
-        acknowledged_index = 0 if is_best else report.lineage.acknowledged_index
-        key = report.last_position, report.lineage.recoveries, report.is_diverged
-        distinct.setdefault((*key, acknowledged_index), report)
+        variant = report.identity if is_best else report.lineage.acknowledged_index
+        distinct.setdefault((*_get_log_key(report), variant), report)
     copies = await gather_results(*map(inspect_copy, distinct.values()))
-    return await _mark_lost_writes(endpoint, copies)
+    copies = await _mark_lost_writes(endpoint, copies)
+    return [
+        copy
+        for copy in copies
+        if copy is copies[0]
+        or copy.has_lost_writes
+        or _get_log_key(copy.member) != _get_log_key(ranked[0])
+    ]
+
+
+def _get_log_key(report: MemberReport) -> tuple[object, ...]:
+    return report.last_position, report.lineage.recoveries, report.is_diverged
 
 
 async def _mark_lost_writes(endpoint: Endpoint, copies: list[SurveyedCopy]) -> list[SurveyedCopy]:
-    """After a memory snapshot, a log can outgrow another without having its committed writes."""
+    """After a memory snapshot, a log can reach another's end without its committed writes."""
     if not copies:
         return copies
     best = copies[0].member
     samples = [
         copy.state.committed_requests
-        if copy.member.last_position != best.last_position
+        if copy.member is not best
         and rules.find_fork_index(copy.member.lineage, best.lineage) is None
         else {}
         for copy in copies
