@@ -16,7 +16,7 @@ class IdOrigin(enum.IntEnum):
 
     START = 0  # The copy is new, or the process found no watermark that matches it.
     STALL = 1  # The process lost its last id after a stall or a clock step.
-    LEGACY_WATERMARK = 2  # The copy matches a watermark of release 0.3.0, whose id is not adopted.
+    UPGRADE = 2  # Release 0.3.0 wrote the copy last, and no watermark shows it to be old.
     STALL_BEFORE_ADMISSION = 3  # Like STALL, but no leader had admitted the last id of a START.
 
 

@@ -61,7 +61,7 @@ def continue_watermark(
     directory last, so `found` does not describe it, but can still prove it outdated.
     """
     member_id, lost_position, clock_offset = None, (0, 0), None
-    origin = IdOrigin.LEGACY_WATERMARK if is_upgrade else IdOrigin.START
+    origin = IdOrigin.UPGRADE if is_upgrade else IdOrigin.START
     if found is not None and found.identity.group_id == stored.identity.group_id:
         lost_position = found.lost_position
         if watermark.is_rolled_back(stored, found):

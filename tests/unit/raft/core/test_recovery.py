@@ -186,7 +186,7 @@ def test_trusted_voters_that_all_return_get_their_slots_in_one_election():
     assert set(group.leader.local.get_voter_ids()) == {each.member_id for each in group.running}
 
 
-@pytest.mark.parametrize("origin", [IdOrigin.STALL, IdOrigin.LEGACY_WATERMARK])
+@pytest.mark.parametrize("origin", [IdOrigin.STALL, IdOrigin.UPGRADE])
 def test_ids_that_were_lost_without_a_reboot_keep_the_election_among_all_slots(origin):
     group = Group(3).start()
     write_without(group)

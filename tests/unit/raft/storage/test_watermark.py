@@ -81,7 +81,7 @@ async def test_first_start_after_release_0_3_adopts_no_id_and_locks_that_release
     upgraded, restarted = await start_member(tmp_path, 1), await start_member(tmp_path, 2)
     async with open_disk(tmp_path) as disk:
         assert (await disk.load()).identity != upgraded.identity == restarted.identity
-    assert upgraded.id_origin is restarted.id_origin is IdOrigin.LEGACY_WATERMARK
+    assert upgraded.id_origin is restarted.id_origin is IdOrigin.UPGRADE
 
     (tmp_path / "watermark").unlink()
     assert (await start_member(tmp_path, 3)).id_origin is IdOrigin.START
