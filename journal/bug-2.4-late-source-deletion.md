@@ -8,3 +8,5 @@
   No rule on the peers can fix that: one that refuses this deletion refuses every deletion that follows a registration. Asking the client whether it still waits would, but makes each write two requests, which no 0.4.0 program sends.
 - **Cost.** A client whose clock is behind another writer's gets 207 for that writer's descriptors, for as long as the clocks differ.
 - **Tests.** `tests/simulation/test_overlapping_updates.py`. An expected failure there shows the remainder.
+
+**Closed as semantics.** A write that never completed is concurrent with later ones. `test_late_first_copy_deletes_a_registration_from_a_slow_clock_unless_cancelled` shows the effect and its remedy.

@@ -23,3 +23,5 @@
   Scans run one at a time. A write with a scan took 0.1 s after 120,000 rows, and the scan alone up to 2 s at the records' limits. 400 connections whose keys were older than 40,000 rows
   of their own publisher completed 531 writes instead of 16,596, and 116 got 429; another publisher's median stayed at 0.17 s.
 - **Tests.** `tests/unit/http/test_late_requests.py`, `tests/simulation/test_late_writes.py`, `tests/unit/replica/test_issue_times.py`.
+
+**Closed as semantics.** A write that never completed is concurrent with later ones. The two expected failures became tests, ending in `unless_cancelled`, of the effect and its remedy.

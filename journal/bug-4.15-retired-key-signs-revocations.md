@@ -22,3 +22,5 @@ Having `renew` sign it was rejected without a trial: two copies of the directory
 **Retested.** After each of two replacements, a backup with the old key could not deliver a revocation, and earlier ones held after a restart of all peers and on a new one.
 
 Another model stopped a peer during `--finish`. After its restart it enforced an institution's and the administrator's earlier revocations, and accepted the other tokens.
+
+**Closed.** Such a key's lists must stay in force, so every peer reports the fault `retired_key` until the next replacement has finished. The expected failure became a test of that replacement, and `test_status_demands_a_replacement_after_a_retirement_without_a_list` checks the warning.

@@ -10,3 +10,5 @@
 - **Test.** `test_commands_refuse_a_peer_of_the_replaced_ring`, with an expected failure for the copy.
 - **Retest.** Peers of two successively replaced rings were refused. A ring that 0.4.0 founded, and that no newer command has reached, is not in `ring.json`. So even the directory that ran `bootstrap` lacks its id, and the bug remains as for a copy.
 - **Narrowed** by [8.171](bug-8.171-empty-peer-joins-replaced-ring.md): a returned peer that has had contact with the new ring refuses the commands of every directory.
+
+**Closed** by [a leader's confirmation](confirmed-trust-changes.md) of the peer at `--via`.

@@ -19,3 +19,5 @@
   So can one of 0.4.0, or one whose ring is missing from the `ring.json` of the directory that ran `bootstrap`. See [8.141](bug-8.141-revocation-via-replaced-ring.md).
 - **Tests.** `test_emptied_voters_do_not_elect_a_peer_of_the_replaced_ring`, whose case without contact is expected to fail, and `test_empty_peer_that_reached_the_replaced_ring_can_join_the_new_one`.
 - **A second model tried** a mistaken replacement, also beside peers of 0.4.0, and found [8.206](bug-8.206-ringless-peer-keeps-replacement.md). A command that was refused or timed out stopped no ring.
+
+**Since 0.6,** a group of 3 holds no automatic election, so the case without contact passes. A replaced ring that returns whole is a limit, which `test_replaced_ring_serves_its_old_data_until_its_first_contact_with_the_new_one` shows.

@@ -35,3 +35,5 @@ The exchange directory now lists where local clusters keep their data. A new clu
 **Retested by another model.** A failed first start, `cluster add`, `--join`, a relative directory and a deletion behaved as documented. One certificate issued elsewhere, even for a deleted cluster of 0.4.0, makes every later new cluster need `ring.json` deleted; so does, once, a `--via` that is not the advertised address.
 
 A third model reached the data through a symbolic link into a mount, and moved the mount away: the new cluster was refused. With another, empty file system at the same mount point it was founded, as for moved data.
+
+**Closed** by [the founding ticket](founding-ticket.md), which replaces the list of local clusters.

@@ -11,3 +11,5 @@
 - **Not built.** A deletion by source for each changed or withdrawn source scans every range each time, and misses the unpublished source too.
 - **Open.** Commands and clients cancel their failed writes, so it takes a killed command, a failed cancellation or another program. The next `sync` deletes the descriptor.
 - **Test.** `test_overdue_registration_does_not_undo_a_sync` in `tests/integration/test_late_registration.py`, expected to fail.
+
+**Closed as semantics.** A write that never completed is concurrent with the `sync`. `test_overdue_registration_outlasts_one_sync_unless_cancelled` replaces the expected failure, and shows both remedies.

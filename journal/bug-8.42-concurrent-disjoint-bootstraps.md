@@ -11,3 +11,5 @@
 **Cost and limits.** Two commands whose founders name each other can both fail after 25 s. Sets that no `--join` connects, or only through a stopped or 0.4.0 peer, cannot learn of each other's command.
 
 **Test.** `tests/simulation/test_founding.py`.
+
+**Closed** for sets that no `--join` connects by [the founding ticket](founding-ticket.md), which one command spends.

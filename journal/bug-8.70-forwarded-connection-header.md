@@ -12,3 +12,5 @@
   `OutcomeUnknownError` instead of `UnauthenticatedError` and `UnavailableError`, and `settle_writes` failed after each. 7 of 379 client tests failed. It breaks programs that catch the documented errors, so it was dropped.
 - **Cost.** A direct client of a peer with that option also confirms its refusals.
 - **Tests.** `tests/unit/client/test_resent_requests.py`.
+
+**Closed** by [the connection id](connection-id.md), which replaces the headers.

@@ -19,7 +19,6 @@ from tests.integration.test_cluster_commands import (
     wait_until,
 )
 from tests.integration.test_trust_changes import run_command
-from tests.open_bugs import mark_open_bug
 from topicring import Client, LocalCluster
 from topicring.cli import trust_session
 from topicring.cli.main import main
@@ -132,10 +131,7 @@ def test_commands_refuse_a_peer_of_the_replaced_ring(
         )
 
 
-@pytest.mark.parametrize(
-    "has_reached_new_ring",
-    [True, pytest.param(False, marks=mark_open_bug("it equals an outage of its own ring"))],
-)
+@pytest.mark.parametrize("has_reached_new_ring", [True, False])
 def test_emptied_voters_do_not_elect_a_peer_of_the_replaced_ring(has_reached_new_ring):
     with LocalCluster(peers=6) as cluster:
         old_peers, founders = cluster.peers[:3], cluster.peers[3:]
@@ -151,8 +147,14 @@ def test_emptied_voters_do_not_elect_a_peer_of_the_replaced_ring(has_reached_new
             shutil.rmtree(peer.data_dir)  # Its watermark stays, and vouches for `returned`.
             set_seeds(peer, returned)
         start_peers(cluster, emptied)
+        if not has_reached_new_ring:  # A group of 3 waits for an operator.
+            wait_until(
+                lambda: is_ready(returned) or "later member" in str(fetch_unready_reason(returned))
+            )
+            assert not is_ready(returned)
+            return
         wait_until(lambda: is_ready(returned) or all(map(is_refused, emptied)))
-        assert not is_ready(returned), "open bug"
+        assert not is_ready(returned)
         assert "has been replaced" in fetch_unready_reason(returned)
         for peer in emptied:
             cluster.stop_peer(peer.name)
@@ -160,6 +162,26 @@ def test_emptied_voters_do_not_elect_a_peer_of_the_replaced_ring(has_reached_new
         start_peers(cluster, emptied)
         wait_until(lambda: all(map(is_ready, emptied)))
         assert set(map(get_ring_id, emptied)) == {get_ring_id(founders[0])}
+
+
+def test_replaced_ring_serves_its_old_data_until_its_first_contact_with_the_new_one():
+    """The administrator declared it lost. To its peers, that equals an outage."""
+    with LocalCluster(peers=6) as cluster:
+        old_peers, founders = cluster.peers[:3], cluster.peers[3:]
+        kill_peers(cluster, founders)
+        replace_ring(cluster, old_peers)
+        with Client(old_peers[0].url, cluster.token) as client:
+            descriptor_id = client.register([0.5] * 16, "old")
+            kill_peers(cluster, old_peers)
+            replace_ring(cluster, founders)
+            start_peers(cluster, old_peers)
+            wait_until(lambda: all(map(is_ready, old_peers)))
+            assert client.get(descriptor_id).source == "old"
+            cluster.stop_peer(old_peers[1].name)
+            set_seeds(old_peers[1], founders[0])
+            cluster.start_peer(old_peers[1].name)
+            wait_until(lambda: "has been replaced" in str(fetch_unready_reason(old_peers[0])))
+            wait_until(lambda: not can_read(client, descriptor_id))  # Once its lease has ended.
 
 
 def test_empty_peer_that_reached_the_replaced_ring_can_join_the_new_one():
@@ -214,6 +236,11 @@ def test_ring_that_was_replaced_by_mistake_serves_again_after_a_restart():
 def is_refused(peer):
     with contextlib.suppress(TopicringError):
         return bool(fetch_status(peer).refused_links)
+
+
+def can_read(client, descriptor_id):
+    with contextlib.suppress(TopicringError):
+        return bool(client.get(descriptor_id, timeout=1))
 
 
 def get_ring_id(peer):
