@@ -23,3 +23,5 @@ It now uses a correct key and an outage of 5 minutes, and accepts only the failu
 **Cost.** For 60 s after a recovery, a second, different write of one descriptor gets `request_expired`. The leader indexes the keys written in that time.
 
 **Tests.** `tests/simulation/test_lost_write_retries.py`. The case of run 2 is expected to fail.
+
+**Closed.** The floor is never lowered any more. Run 1 is refused instead, because [a grant](recovery-grants.md#clocks) compares the time of a recovery with the administrator's clock.

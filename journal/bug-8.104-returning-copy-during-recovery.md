@@ -28,3 +28,4 @@
 - **Tests.** `tests/simulation/test_recovery_late_copies.py`, `tests/faults/test_startup.py`.
 - **Retest.** On real processes, a peer of 0.4.0 that returned with its log stopped the command, and one that returned empty did not. `bootstrap` waited 30 s for a compiling peer, also beside peers of 0.4.0. That of 0.4.0 failed with "sent no valid hello", and succeeded when repeated.
 - **Retest of the fifth fix.** SIGTERM and SIGINT ended a peer within 0.1 s while a read failed or hung. A damaged `renewal.json` and a locked directory still end the process.
+- **Closed.** Silence no longer gives up a copy: [the administrator's grant](recovery-grants.md) must name the peer, and `recover --restore` undoes a wrong one.

@@ -15,3 +15,4 @@
 - **Tests.** `tests/simulation/test_recovery_late_copies.py`.
 - **Independent attempt.** On 9 real peers of 0.4.0 and an upgraded one, the copy returned at a new port without a link to the recovering peer, or at another lost peer's address. Both times the command failed, and the next run restored all 3,000 rows.
   It succeeded in 25 s when a surveyed peer was paused during the wait, and in 23 s when a lost peer returned empty at a new port.
+- **Closed.** Silence no longer gives up a copy: [the administrator's grant](recovery-grants.md) must name the peer, and `recover --restore` undoes a wrong one.
