@@ -98,6 +98,24 @@ def test_every_copy_of_the_replaced_group_is_quarantined_and_can_be_restored(har
         assert harness.list_stored_keys() == serving_keys
 
 
+def test_a_restoration_that_loses_the_serving_leader_can_be_repeated(harness):
+    @harness.run_test
+    async def run_steps():
+        nodes, group, expected_keys = await revert_to_stale_copy(harness)
+        operator, *_, leader = sort_leader_last(nodes)
+        restoration = asyncio.ensure_future(restore_group(operator, group))
+        await harness.wait_until(lambda: operator.peer.membership.fenced_replica)
+        leader.kill()
+        with pytest.raises(UnavailableError, match="a replaced group changed its leader"):
+            await restoration
+        leader.start()
+        await harness.recover_ranges(operator)
+        assert group in await collect_notices(harness)
+        await restore_group(operator, group)
+        await collect_notices(harness)
+        assert harness.list_stored_keys() == expected_keys
+
+
 def test_a_grant_must_name_the_serving_group_and_the_restored_copy(harness):
     @harness.run_test
     async def run_steps():
