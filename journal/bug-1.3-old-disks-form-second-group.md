@@ -1,4 +1,4 @@
-# 1.3: old disks form a second group (partly open)
+# 1.3: old disks form a second group
 
 - **Found by** the design of recovery elections; a model testing replication showed it on real processes.
 - **Symptom.** The founders of a group that has since grown return on old disks, elect a leader, answer from old data and take writes.
@@ -16,3 +16,4 @@
 - **Cost.** A ring of 3 peers on one host serves 10 s later after a reboot.
 - **Tests.** `test_no_recovery_from_a_log_that_ends_before_a_range_record`, `test_range_record_of_another_peer_prevents_a_second_group`,
   `test_small_group_waits_for_a_newer_log_before_it_recovers`. Expected to fail: the last two of `tests/unit/raft/core/test_forks.py`.
+- **Closed after 0.5.0.** A group of 3 now waits for that confirmation, and a ring's first state has no exemption: see [confirmed elections](confirmed-elections.md). Both tests pass.

@@ -1,4 +1,4 @@
-# Two waits that safety needs (open)
+# Two waits that safety needs (partly open)
 
 **Found by** a model reading the documents.
 
@@ -11,3 +11,6 @@ request cannot be told from a delayed duplicate, which would undo later writes. 
 refuses.
 
 **Tests.** `tests/simulation/test_required_waits.py` and `tests/unit/replica/test_past_clock_errors.py`, expected to fail.
+
+**After 0.5.0.** The first wait ends with `serve --trust-disk`, or with a `recover` that publishes no fence: see [confirmed elections](confirmed-elections.md).
+Its tests are now in `tests/simulation/test_confirmed_elections.py`. The second wait remains.

@@ -287,3 +287,21 @@ def test_falsely_confirmed_disk_loses_the_write_that_only_absent_voters_have(har
         assert await confirm_election(restored)
         await asyncio.sleep(1.0)
         assert get_keys(restored) == old_keys != expected_keys
+
+
+def test_trusted_majority_that_was_given_up_answers_from_old_data_while_it_is_out_of_reach(harness):
+    @harness.run_test
+    async def run_steps():
+        [[survivor, _, *majority]] = await harness.start_groups(1)
+        harness.destroy_nodes(majority)
+        await harness.recover_ranges(survivor)
+        [spare] = harness.add_nodes(1)
+        await harness.wait_until(lambda: spare.is_ready)
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        await harness.register_rows(1)
+        harness.exchange.fabric.add_partition(Partition(frozenset(n.name for n in majority)))
+        for node in majority:
+            node.trusts_disk = True
+        harness.restore_nodes(majority)
+        await harness.wait_until(lambda: all(node.is_ready for node in majority))
+        assert set(get_keys(majority[0])) < set(get_keys(survivor))
