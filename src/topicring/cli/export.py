@@ -70,6 +70,7 @@ def run_export(
       topicring export --output backup.parquet
       topicring export --publisher polar-institute --output catalog.csv
     """
+    client.topic_space = None  # An export sends no vector, so any exchange can be exported.
     descriptor_path = find_descriptor_path(output)
     if descriptor_path and not output.suffix:
         file_format = file_format or "jsonl"

@@ -6,7 +6,7 @@ from collections import Counter
 from importlib import metadata
 
 from topicring.balancing.spread import DOMAIN_KINDS, find_critical_domains
-from topicring.curve.interval import KEY_SPACE_END, Interval
+from topicring.curve.interval import Interval
 from topicring.membership.status import list_missing_voters
 from topicring.model import api
 from topicring.model.ring import VOTER_COUNT, RangeRecord
@@ -14,11 +14,6 @@ from topicring.server.peer import Peer
 from topicring.transport.frames import MIN_PROTOCOL_VERSION
 
 RELEASE_VERSION = metadata.version("topicring")
-
-
-def describe_interval(interval: Interval) -> api.KeyRange:
-    end = None if interval.end == KEY_SPACE_END else interval.end.hex()
-    return api.KeyRange(interval.start.hex(), end)
 
 
 def describe_ring(peer: Peer) -> api.Ring:
@@ -65,7 +60,7 @@ def describe_status(peer: Peer, pss_bytes: int | None, mean_fanout: float | None
         expected_peers=fit.expected_peers if fit else None,
         name=status.peer.name,
         role=status.role,
-        range=None if status.interval is None else describe_interval(status.interval),
+        range=None if status.interval is None else api.describe_interval(status.interval),
         descriptor_count=status.descriptor_count,
         address=status.peer.address,
         host=status.peer.host,
@@ -132,8 +127,8 @@ def _describe_range(
     handoff = None
     if (summary := load.handoff) is not None:
         partner = _format_id(summary.partner_id)
-        handoff = api.Handoff(summary.role, partner, describe_interval(summary.interval))
-    key_range = describe_interval(interval)
+        handoff = api.Handoff(summary.role, partner, api.describe_interval(summary.interval))
+    key_range = api.describe_interval(interval)
     return api.RingRange(
         start=key_range.start,
         end=key_range.end,

@@ -265,3 +265,8 @@ def test_record_names_the_origin_and_the_selection(run_command, register, export
         "missing_ranges": [],
         "unproven_publishers": [],
     }
+
+
+def test_declared_topic_space_does_not_prevent_an_export(export_file):
+    path = export_file("--topic-space", "next-model")
+    assert decode_record(path.read_text())["topic_space"] == "default"

@@ -11,6 +11,7 @@ from topicring.coordinator.admission import BASE_COST, MAX_COST, Demand, estimat
 from topicring.coordinator.coordinator import Coordinator
 from topicring.coordinator.search import QueryAnswer
 from topicring.model import api
+from topicring.model.api import describe_interval
 from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import parse_id
 from topicring.model.errors import InvalidRequestError, TooLargeError, TopicringError
@@ -30,7 +31,6 @@ from topicring.server.http.responses import (
 )
 from topicring.server.http.routing import Call, CallFinisher, Operation
 from topicring.server.metrics import Metrics
-from topicring.server.views import describe_interval
 
 # In microseconds, as all costs. Any option takes a query out of the class of plain ones. A filter
 # or `after` may need every range, and a long filter is sent to each.

@@ -11,12 +11,11 @@ from wsgiref.handlers import format_date_time
 import msgspec
 
 from topicring.curve.interval import KEY_BYTES, Interval
-from topicring.model.api import ErrorDetail, ErrorResponse, QueryStats
+from topicring.model.api import ErrorDetail, ErrorResponse, QueryStats, describe_interval
 from topicring.model.batch import DescriptorBatch
 from topicring.model.connection_id import CONNECTION_ID_HEADER
 from topicring.model.errors import OverloadedError, TopicringError, UnauthenticatedError
 from topicring.replica.messages import RawHit
-from topicring.server.views import describe_interval
 
 RETRY_AFTER_SECONDS = 1
 

@@ -13,6 +13,7 @@ from topicring.coordinator.source_deletion import SourceSelector
 from topicring.coordinator.writes import CancellationResult, RowResult
 from topicring.curve.interval import KEY_BYTES
 from topicring.model import api
+from topicring.model.api import describe_interval
 from topicring.model.batch import DescriptorBatch, build_batch, build_row
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
 from topicring.model.errors import (
@@ -30,7 +31,6 @@ from topicring.server.http.decoding import SLICE_ITEM_COUNT, BatchDecoder, decod
 from topicring.server.http.responses import Response, describe_error, encode_json
 from topicring.server.http.routing import Call, Operation
 from topicring.server.metrics import Metrics
-from topicring.server.views import describe_interval
 from topicring.trust.tokens import Claims
 
 _REGISTER_DECODER = msgspec.json.Decoder(api.RegisterRequest, float_hook=parse_number)
