@@ -202,6 +202,9 @@ class FakePeer:
     def apply_logged_members(self, record):
         return record
 
+    def may_be_cut_off(self):
+        return False
+
     def find_leaderless_ids(self):
         return self.leaderless_ids
 
