@@ -7,3 +7,5 @@
 - **Cost.** One more count, and at times one more listing of a publisher that has just written.
 - **Test.** `test_withdrawal_does_not_mask_hidden_source` in `tests/unit/files/test_export_during_updates.py`.
 - **A second model tried** exports beside `sync`, `import` and `delete --publisher`, and after a revocation. None failed.
+
+Since 0.6.0, [deletion checks](export-proof.md) replace the comparison of counts.

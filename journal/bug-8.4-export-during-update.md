@@ -68,3 +68,5 @@ So a fix exists in principle, and with repetitions this one would have served th
 - A peer of 0.4.0 gives no proof, so a busy exchange would have no backup during its upgrade.
 
 A complete fix needs deleted rows in the replicated state, moved by handoffs, and positions that a reader cannot forge.
+
+**Closed in 0.6.0.** The peers now say which publishers deleted during a listing, and an export without that proof exits with 3. See [export-proof.md](export-proof.md).

@@ -10,3 +10,5 @@
   Idle publishers are listed only twice.
 - **Test.** `tests/unit/files/test_export_during_updates.py`. The remainder of 8.4 stays open: a source can hide from all 12 listings.
 - **A second model tried** writes that were timed between pages. It found [8.144](bug-8.144-export-withdrawal-masks-source.md).
+
+Since 0.6.0, [deletion checks](export-proof.md) replace the comparison of counts.
