@@ -25,8 +25,18 @@ async def confirm_election(node, is_true=lambda plan: True):
     if plan is None or node.peer is None or not is_true(plan):
         return None
     logger.info("recover on %s confirms %s", node.label, " ".join(plan.electors))
-    await node.process.run(node.peer.election.run_election(plan.plan_id))
+    if error := await node.process.run(_capture_error(node.peer.election, plan)):
+        raise error
     return plan
+
+
+async def _capture_error(election, plan):
+    """Return the election's error. Raised in the peer, it would outlive a cancelled operator."""
+    try:
+        await election.run_election(plan.plan_id)
+    except TopicringError as error:
+        return error
+    return None
 
 
 async def attempt_election(node, is_true=lambda plan: True):
