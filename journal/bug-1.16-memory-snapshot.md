@@ -1,4 +1,4 @@
-# 1.16: a voter resumed from a memory snapshot kept its id (partly open)
+# 1.16: a voter resumed from a memory snapshot kept its id
 
 - **Found by** the design of member ids. It was reproduced on the consensus core, not on virtual machines.
 - **Symptom.** The resumed voter had forgotten an acknowledged write, and formed a majority with two lagging voters.
@@ -31,3 +31,4 @@
 - **Cost.** One integer in each append. If the survivors' logs differ, each survey replays the best one twice.
 - **Tests.** `tests/unit/raft/core/test_memory_snapshots.py`, whose last test is expected to fail, and `test_member_behind_its_own_reports_joins_under_a_new_id`.
   For `recover`: `tests/simulation/test_recovery_diverged_copies.py`, whose last test is expected to fail, and `test_recovery_random_logs.py`.
+- **Closed** in 0.6, up to stated limits: see [memory-snapshots.md](memory-snapshots.md). No test is expected to fail any more.

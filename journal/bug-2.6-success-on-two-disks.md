@@ -24,3 +24,4 @@
 - **Cost.** These commands fail while a group of 3 lacks a voter, even if they have nothing to write there.
   A read that a hidden write could change takes a round trip to the leader, and the write appears only when the voter returns.
 - **Tests.** `tests/simulation/test_reads_from_two_disks.py`, `tests/unit/client/test_command_failures.py`. `formal/copies.pml` models the rule, and finds the remainder with `WITHOUT_EXEMPTION`.
+- **Closed** in 0.6: see [reads-from-three-disks.md](reads-from-three-disks.md).

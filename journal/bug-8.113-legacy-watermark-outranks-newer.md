@@ -14,3 +14,6 @@
 - **Tests.** `test_legacy_watermark_counts_only_if_it_is_the_newer_one`, `test_start_on_a_copy_deletes_the_legacy_watermark_of_the_original`.
 - **Tried again** by another model, on real peers: 3 peers of 0.3.0 were upgraded on copies and killed. They stayed unavailable through two starts on the originals, and listed every write once one ran on its copy.
   A third model upgraded them one at a time, with a directory, a FIFO, a dangling link and damaged files under watermark names. Each start deleted only its own watermark, and the result was the same.
+- **Closed** in 0.6, which reads no watermark of 0.3.0. A directory of that release, known by its format value, always gets a new id, and its group elects by itself once all voters run.
+  That gives up [5.20](bug-5.20-upgrade-after-rollback.md): an upgrade after a return to 0.3.0, without a reboot, now waits for `recover`. The two runs could not be told apart, so the safe outcome wins.
+  Test: `test_original_directory_of_release_0_3_is_outdated_by_its_upgraded_copy`.

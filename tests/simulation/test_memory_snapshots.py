@@ -15,6 +15,7 @@ from topicring.raft.driver import driver
 
 SNAPSHOT_AGE = 20.0
 HOUR = 3600.0
+STALE_READ = "ViolationError: .*has stale or unwritten value"
 
 
 def get_member_ids(nodes):
@@ -98,13 +99,13 @@ def test_restored_voter_gives_a_stale_answer_if_no_time_gap_expires_its_id(clock
     with contextlib.ExitStack() as patches:
         for module in (group_clock, clocks, driver):
             patches.enter_context(mock.patch.object(module, "MAX_TIME_GAP", math.inf))
-        with pytest.raises(SimulationError, match="ViolationError"):
+        with pytest.raises(SimulationError, match=STALE_READ):
             run_restore_of_one_voter(1, clock_mode)
 
 
 def test_snapshot_under_15_s_old_can_give_a_stale_answer_while_the_other_holders_are_silent():
     """A limit: the 3 running voters see what they would see after a short pause."""
-    with pytest.raises(SimulationError, match="ViolationError"):
+    with pytest.raises(SimulationError, match=STALE_READ):
         run_restore_of_one_voter(1, "wall_corrected", age=12.0)
 
 
@@ -119,16 +120,23 @@ def test_restored_majority_waits_for_the_silent_voters(clock_mode):
     run_script(script, [5, 5], request_rate=0.001)
 
 
-@pytest.mark.parametrize("clock_mode", CLOCK_MODES)
-def test_group_whose_voters_are_all_restored_continues_from_the_snapshot(clock_mode):
-    """A limit: no disk and no process has the later write."""
+@pytest.mark.parametrize(
+    ("restored_count", "clock_mode"),
+    [(2, "unchanged"), *((5, mode) for mode in CLOCK_MODES)],
+)
+def test_voters_that_no_witness_contradicts_continue_from_their_snapshots(
+    restored_count, clock_mode
+):
+    """A limit: the running voters see what they would see after a pause."""
 
     async def script(controller):
         voters, key = get_first_group(controller)
-        await forget_write(controller, key, voters, [], [], clock_mode)
-        await read_repeatedly(controller, key, voters, 12.0)
+        restored, others = voters[:restored_count], voters[restored_count:]
+        holders, lagging = others[:2], others[2:]
+        await forget_write(controller, key, restored, holders, lagging, clock_mode)
+        await read_repeatedly(controller, key, [*restored, *lagging], 12.0)
 
-    with pytest.raises(SimulationError, match="ViolationError"):
+    with pytest.raises(SimulationError, match=STALE_READ):
         run_script(script, [5, 5], request_rate=0.001)
 
 
