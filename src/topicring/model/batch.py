@@ -4,7 +4,6 @@ The encoding is little-endian: a header (u16 format version, u16 dimensions, u32
 keys, the float32 vectors, row count + 1 u32 payload offsets, and the payloads.
 """
 
-import hashlib
 import itertools
 import struct
 from collections.abc import Iterable, Iterator, Sequence
@@ -15,11 +14,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.hilbert import encode_vector_data
-from topicring.curve.interval import CURVE_BYTES, DIGEST_BYTES, KEY_BYTES
+from topicring.curve.interval import CURVE_BYTES, KEY_BYTES
 from topicring.curve.jit import bind_on_first_call, compile_kernel
 from topicring.model import error_texts
 from topicring.model.descriptor import (
     MAX_PAYLOAD_BYTES,
+    compute_digests,
     encode_metadata,
     encode_payload,
     validate_publisher,
@@ -267,23 +267,9 @@ def build_row(
 def _compute_keys(
     manifest: Manifest, publishers: Sequence[str], sources: list[bytes], vector_data: bytes
 ) -> bytes:
-    """Return each row's curve index and digest.
-
-    The digest hashes the publisher, source and vector, each prefixed with its u32 length in bytes.
-    """
+    """Return each row's curve index and digest."""
     curve_indices = encode_vector_data(build_grid(manifest), vector_data)
-    vector_bytes = 4 * manifest.dimensions
-    pack_length = _UINT32.pack
-    vector_prefix = pack_length(vector_bytes)
-    initial_states = {}
-    for publisher in set(publishers):
-        name = publisher.encode()
-        prefix = pack_length(len(name)) + name
-        initial_states[publisher] = hashlib.blake2b(prefix, digest_size=DIGEST_BYTES)
     parts: list[bytes] = []
-    for row, source in enumerate(sources):
-        vector = vector_data[row * vector_bytes : (row + 1) * vector_bytes]
-        state = initial_states[publishers[row]].copy()
-        state.update(b"".join((pack_length(len(source)), source, vector_prefix, vector)))
-        parts += curve_indices[row * CURVE_BYTES : (row + 1) * CURVE_BYTES], state.digest()
+    for row, digest in enumerate(compute_digests(publishers, sources, vector_data)):
+        parts += curve_indices[row * CURVE_BYTES : (row + 1) * CURVE_BYTES], digest
     return b"".join(parts)

@@ -4,13 +4,16 @@ A payload is the JSON object `{"publisher":..,"source":..,"metadata":{..}}`, in 
 and without whitespace. A reply can therefore splice it unparsed, and a filter is a prefix test.
 """
 
+import hashlib
 import re
 import reprlib
+import struct
+from collections.abc import Sequence
 from decimal import Context, Decimal
 
 import msgspec
 
-from topicring.curve.interval import KEY_BYTES
+from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
 from topicring.model import error_texts
 from topicring.model.errors import InvalidRequestError
 
@@ -27,6 +30,7 @@ _CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _STRING_OR_FLOAT_PATTERN = re.compile(rb'"(?:[^"\\]|\\.)*+"|(\d++[.e][-+.e\d]++)')
 _MAX_NUMBER_EXPANSION = 5  # The encoder writes 1e15 with 18 bytes.
 _ID_PATTERN = re.compile(rf"[0-9a-fA-F]{{{2 * KEY_BYTES}}}")
+_UINT32 = struct.Struct("<I")
 
 
 def validate_publisher(name: object) -> None:
@@ -96,6 +100,30 @@ def parse_id(text: object, field: str = "id") -> bytes:
             f"{field} must be {2 * KEY_BYTES} hexadecimal digits, got {reprlib.repr(text)}"
         )
     return bytes.fromhex(text)
+
+
+def compute_digests(
+    publishers: Sequence[str], sources: Sequence[bytes], vector_data: bytes
+) -> list[bytes]:
+    """Return the last bytes of each row's id, which are the same in every exchange.
+
+    They hash the publisher, source and vector, each prefixed with its u32 length in bytes.
+    """
+    vector_bytes = len(vector_data) // max(len(sources), 1)
+    pack_length = _UINT32.pack
+    vector_prefix = pack_length(vector_bytes)
+    initial_states = {}
+    for publisher in set(publishers):
+        name = publisher.encode()
+        prefix = pack_length(len(name)) + name
+        initial_states[publisher] = hashlib.blake2b(prefix, digest_size=DIGEST_BYTES)
+    digests = []
+    for row, source in enumerate(sources):
+        vector = vector_data[row * vector_bytes : (row + 1) * vector_bytes]
+        state = initial_states[publishers[row]].copy()
+        state.update(b"".join((pack_length(len(source)), source, vector_prefix, vector)))
+        digests.append(state.digest())
+    return digests
 
 
 def encode_payload(publisher: str, source: str, metadata: bytes = EMPTY_METADATA) -> bytes:

@@ -2,7 +2,7 @@
 
 import json
 
-from topicring.client.files.export_record import RECORD_NAME
+from topicring.client.files.export_record import PARTIAL_MARK_NAME, RECORD_NAME
 
 HEADER = "source,v0,v1,v2,title\n"
 
@@ -12,9 +12,9 @@ def create_catalog(row_count):
 
 
 def decode_rows(text):
-    """Return the descriptors of an export to JSON Lines, without its record."""
-    rows = map(json.loads, text.splitlines())
-    return [{name: row[name] for name in row if name != RECORD_NAME} for row in rows]
+    """Return the descriptors of an export to JSON Lines, without its record and marks."""
+    rows, omitted_names = map(json.loads, text.splitlines()), (RECORD_NAME, PARTIAL_MARK_NAME)
+    return [{name: row[name] for name in row if name not in omitted_names} for row in rows]
 
 
 def decode_record(text):

@@ -3,6 +3,7 @@
 import json
 
 import msgspec
+import pandas as pd
 import pyarrow.parquet as pq
 import pytest
 
@@ -209,6 +210,66 @@ def test_export_without_a_record_is_restored_without_deletions(run_command, serv
     assert len(export_rows(run_command)) == 5
 
 
+def test_repeated_row_does_not_replace_a_lost_one(run_command, export_file):
+    run_command("import", content=create_catalog(3))
+    path = export_file(name="a.parquet")
+    pq.write_table(pq.read_table(path).take([0, 1, 1]), path)
+    assert "edited" in run_command("restore", path, *ANY_DELETION).stdout
+    assert len(export_rows(run_command)) == 3
+
+
+@pytest.mark.parametrize(("old", "new"), [("0.12345679", "0.1234568"), ('"007"', '"7"')])
+def test_row_that_a_spreadsheet_changed_is_not_restored(
+    run_command, register, export_file, old, new
+):
+    register("alice", "007", [0.123456789, 0, 0])
+    expected, path = export_rows(run_command), export_file(name="a.csv")
+    path.write_text(path.read_text().replace('"publisher"', "publisher", 1).replace(old, new))
+    result = run_command("restore", path, "--dialect", "export", *ANY_DELETION)
+    assert "row 2: the publisher, source or vector is not that of the id" in result.stderr
+    assert export_rows(run_command) == expected
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_partial_export_without_its_record_deletes_nothing(
+    run_command, server, register, export_file, name
+):
+    intervals = create_intervals(2)
+    server.peer.set_records([create_record(*item) for item in enumerate(intervals)])
+    register("alice", "missing", HIGH_VECTOR)
+    for index in range(3):
+        register("alice", f"saved{index}", LOW_VECTOR)
+    server.coordinator.unreachable = intervals[1:]
+    path = export_file("--allow-partial", name=name)
+    server.coordinator.unreachable = []
+    if name == "a.parquet":
+        pd.read_parquet(path).iloc[1:].to_parquet(path)
+    else:
+        lines = path.read_text().splitlines(True)
+        path.write_text("".join(line for line in lines if "exchange_id" not in line))
+    summary = json.loads(run_command("sync", path, *ANY_DELETION, "--json").stdout)
+    assert (summary["deleted"], summary["uncovered"]) == (0, 2)
+    assert summary["ignored_columns"] == ["id", "publisher"]
+    assert "2 deleted" in run_command("sync", path, *ANY_DELETION, "--ignore-export-record").stdout
+
+
+@pytest.mark.parametrize("name", NAMES)
+@pytest.mark.parametrize("row_count", [0, 1, 2])
+def test_small_partial_export_needs_no_option(
+    run_command, server, register, export_file, name, row_count
+):
+    intervals = create_intervals(2)
+    server.peer.set_records([create_record(*item) for item in enumerate(intervals)])
+    for index in range(row_count):
+        register("alice", f"saved{index}", LOW_VECTOR)
+    server.coordinator.unreachable = intervals[1:]
+    path = export_file("--allow-partial", name=name)
+    server.coordinator.unreachable = []
+    server.coordinator.rows.clear()
+    summary = json.loads(run_command("restore", path, "--json").stdout)
+    assert (summary["registered"], summary["ignored_columns"]) == (row_count, [])
+
+
 def test_catalog_is_not_restored(run_command):
     assert "not an export" in run_command("restore", content=create_catalog(1)).stderr
 
@@ -242,6 +303,24 @@ def test_recorded_topic_space_is_a_declaration(
     assert "declares none" in run_command(command, path, "--ignore-export-record").stderr
     assert run_command(command, path).exit_code == 0
     assert len(export_rows(run_command)) == 1
+
+
+@pytest.mark.parametrize("command", ["import", "sync"])
+@pytest.mark.parametrize("edit", ["replace", "append"])
+def test_recorded_topic_space_does_not_declare_other_vectors(
+    run_command, server, register, export_file, command, edit
+):
+    register("alice", "a")
+    expected, path = export_rows(run_command), export_file()
+    manifest = msgspec.structs.replace(server.peer.manifest, requires_topic_space=True)
+    server.peer.manifest, text = manifest, path.read_text()
+    if edit == "replace":
+        path.write_text(text.replace("[1.0,2.0,3.0]", "[3.0,2.0,1.0]"))
+    else:
+        path.write_text(text + '{"source": "b", "vector": [3, 2, 1]}\n')
+    assert "declares none" in run_command(command, path).stderr
+    assert export_rows(run_command) == expected
+    assert run_command(command, path, "--topic-space", manifest.topic_space).exit_code == 0
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,8 @@
 
 import contextlib
 import errno
+import functools
+import re
 import secrets
 import shutil
 import time
@@ -12,7 +14,12 @@ from typing import BinaryIO, NamedTuple
 import msgspec
 
 from topicring.client.files.completeness import mark_continued_lines
-from topicring.client.files.export_record import ANY_PUBLISHER, RECORD_NAME, ExportRecord
+from topicring.client.files.export_record import (
+    ANY_PUBLISHER,
+    PARTIAL_MARK_NAME,
+    RECORD_NAME,
+    ExportRecord,
+)
 from topicring.client.files.formats import FileFormat, ProgressCallback, ignore_progress
 from topicring.client.files.listed_rows import ListedRows
 from topicring.client.files.listing import ProvenListing
@@ -23,6 +30,7 @@ from topicring.runtime.files import is_regular_file, open_replacement, path_exis
 
 # Invalid at the end of every format: it is not JSON, has too few cells, and is no Parquet footer.
 _FAILURE_MARKER = b"\nEXPORT FAILED\n"
+_ID_FIELD_PATTERN = re.compile(rb"^[^,]*,", re.MULTILINE)
 
 
 class ExportResult(NamedTuple):
@@ -65,7 +73,9 @@ def export_descriptors(
             is_omitted = omits_lone_record and record.is_complete and not record.row_count
             encoded_record = b"" if is_omitted else msgspec.json.encode(record)
             batches = rows.read_batches(on_progress)
-            for chunk in _encode_batches(batches, encoded_record, file_format, exchange.dimensions):
+            for chunk in _encode_batches(
+                batches, encoded_record, not record.is_complete, file_format, exchange.dimensions
+            ):
                 write_all(stream, chunk)
         stream.flush()
     except BaseException:
@@ -105,26 +115,34 @@ def _format_current_time() -> str:
 def _encode_batches(
     batches: Iterable[list[Descriptor]],
     encoded_record: bytes,
+    is_partial: bool,
     file_format: FileFormat,
     dimensions: int,
 ) -> Iterator[bytes]:
     if file_format == "jsonl":
-        return mark_continued_lines(_encode_json_lines(batches, encoded_record), file_format)
+        return mark_continued_lines(
+            _encode_json_lines(batches, encoded_record, is_partial), file_format
+        )
     # Imported here because loading pyarrow would slow every small export to JSON Lines.
     from topicring.client.files import tables
 
     if file_format == "parquet":
-        return tables.encode_parquet(batches, encoded_record, dimensions)
+        return tables.encode_parquet(batches, encoded_record, is_partial, dimensions)
     delimiter = "," if file_format == "csv" else "\t"
-    chunks = tables.encode_delimited(batches, encoded_record, dimensions, delimiter)
+    chunks = tables.encode_delimited(batches, encoded_record, is_partial, dimensions, delimiter)
     return mark_continued_lines(chunks, file_format)
 
 
-def _encode_json_lines(batches: Iterable[list[Descriptor]], record: bytes) -> Iterator[bytes]:
+def _encode_json_lines(
+    batches: Iterable[list[Descriptor]], record: bytes, is_partial: bool
+) -> Iterator[bytes]:
     field = b'"%b":%b' % (RECORD_NAME.encode(), record)
     chunks = map(msgspec.json.Encoder().encode_lines, batches)
+    # Both fields follow the id, because the line marks expect the id first and the vector last.
+    if is_partial:
+        marked_start = b'\\g<0>"%b":true,' % PARTIAL_MARK_NAME.encode()
+        chunks = map(functools.partial(_ID_FIELD_PATTERN.sub, marked_start), chunks)
     if first_chunk := next(chunks, None):
-        # The field follows the id, because the line marks expect the id first and the vector last.
         yield first_chunk.replace(b",", b",%b," % field, 1)
     elif record:
         yield b"{%b}\n" % field

@@ -47,6 +47,12 @@ class PublisherResolver:
             self._add_publisher(row_number, layout.names[index], publisher)
         return publisher if self.keeps_publishers else self.token_publisher
 
+    def get_exported_publisher(self, publisher: str) -> str:
+        """Return the file's name for a result of `resolve_publisher`."""
+        if self.keeps_publishers:
+            return publisher
+        return min(self.exported_publishers, default=publisher)
+
     def get_only_publisher(self) -> str | None:
         """Return the publisher of all rows so far, or None if they have several."""
         if not self.is_restore:

@@ -11,7 +11,7 @@ from topicring.client.files.cells import CellParser
 from topicring.client.files.columns import EXPORT_NAMES, Layout, Record, normalize_name
 from topicring.client.files.decoders import DECODERS, WRITER_DECODERS
 from topicring.client.files.delimited import DelimitedReader
-from topicring.client.files.export_record import RECORD_NAME
+from topicring.client.files.export_record import PARTIAL_MARK_NAME, RECORD_NAME
 from topicring.client.files.formats import (
     CellError,
     InvalidFileError,
@@ -26,7 +26,7 @@ from topicring.client.files.records import RecordReader
 from topicring.client.files.rows import Row, pack_vectors
 from topicring.client.sync_client import Client
 from topicring.model import api
-from topicring.model.descriptor import EMPTY_METADATA
+from topicring.model.descriptor import EMPTY_METADATA, compute_digests
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Metric
 from topicring.model.topic_space import check_topic_space
@@ -57,6 +57,8 @@ class DescriptorReader:
         self.exchange_id = exchange.exchange_id
         self.row_count = 0
         self.truncated_row_count = 0
+        # The first row that has no id, or not the id of its publisher, source and vector.
+        self.edited_row_number: int | None = None
         self.publishers = publishers or PublisherResolver("")
         self._has_publishers = publishers is not None
         self.records = _get_reader_type(options)(stream, exchange, options)
@@ -70,8 +72,16 @@ class DescriptorReader:
 
     @property
     def ignored_columns(self) -> list[str]:
-        used_names = RECORD_NAME, *(EXPORT_NAMES if self.publishers.is_restore else ())
+        is_restore = self.publishers.keeps_publishers and self.publishers.exported_publishers
+        used_names = RECORD_NAME, PARTIAL_MARK_NAME, *(EXPORT_NAMES if is_restore else ())
         return [name for name in self._ignored_columns if normalize_name(name) not in used_names]
+
+    @property
+    def has_lost_record(self) -> bool:
+        """Whether the rows are of an incomplete export, and nothing says what that lacks."""
+        if self.records.export_records or self._options.ignores_export_record:
+            return False
+        return PARTIAL_MARK_NAME in map(normalize_name, self._ignored_columns)
 
     @property
     def ambiguous_na_fields(self) -> set[str]:
@@ -92,6 +102,7 @@ class DescriptorReader:
             self.row_count += len(rows)
             on_progress("Validating", *self.records.get_progress())
             if not self._errors:
+                self.edited_row_number = self.edited_row_number or self._find_edited_row(rows)
                 yield rows
         self.records.check_file()
         if self._errors and self.records.may_end_mid_row:
@@ -110,8 +121,11 @@ class DescriptorReader:
             )
 
     def declare_topic_space(self, client: Client) -> None:
-        """Give an undeclared `client` the space of the export that was read. Raise if unfit."""
-        if records := self.records.export_records:
+        """Give an undeclared `client` the space of the export that was read. Raise if unfit.
+
+        The record says nothing about vectors that were added or replaced after the export.
+        """
+        if (records := self.records.export_records) and not self.edited_row_number:
             client.topic_space = client.topic_space or records[0].topic_space
         check_topic_space(self._exchange, client.topic_space)
 
@@ -137,6 +151,17 @@ class DescriptorReader:
                 yield Row(row_number, exported_id, publisher, source, b"", metadata), layout, vector
             except CellError as error:
                 self._add_error(row_number, f"row {row_number}, {error}")
+
+    def _find_edited_row(self, rows: list[Row]) -> int | None:
+        digests = compute_digests(
+            [self.publishers.get_exported_publisher(row.publisher) for row in rows],
+            [row.source.encode() for row in rows],
+            b"".join(row.vector for row in rows),
+        )
+        for row, digest in zip(rows, digests, strict=True):
+            if not (row.id and row.id.lower().endswith(digest.hex())):
+                return row.number
+        return None
 
     def _record_layout(self, layout: Layout) -> None:
         self._ignored_columns.update(dict.fromkeys(layout.ignored_names))

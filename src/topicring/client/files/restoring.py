@@ -34,6 +34,12 @@ def plan_restore(
     with RowTable() as rows, BackgroundListing(client, selected_publisher) as listing:
         for batch in itertools.chain([first_batch], batches):
             rows.append_rows(_select_rows(batch, selected_publisher, publisher is not None))
+        if reader.edited_row_number:
+            raise InvalidFileError(
+                f"row {reader.edited_row_number}: the publisher, source or vector is not that of "
+                "the id, as after an edit or a spreadsheet's rounding. Restore the original "
+                "export, or publish this file with `sync` or `import`"
+            )
         reader.declare_topic_space(client)
         published = listing.wait_for_table(on_progress)
         if publisher is not None and not len(rows) and not len(published) and reader.row_count:
@@ -44,7 +50,7 @@ def plan_restore(
             limits = dataclasses.replace(options.limits, quota=0)
             options = dataclasses.replace(options, limits=limits)
         options = dataclasses.replace(options, has_exact_vectors=True, field_remedy=_FIELD_REMEDY)
-        coverage = Coverage(reader.records.export_records, defect=_find_defect(reader))
+        coverage = Coverage(reader.records.export_records, defect=_find_defect(reader, rows))
         yield SyncPlan(rows, published, selected_publisher, coverage, reader, options)
 
 
@@ -86,7 +92,7 @@ def _select_rows(batch: list[Row], publisher: str | None, is_requested: bool) ->
     return [row for row in batch if publisher in (None, row.publisher)]
 
 
-def _find_defect(reader: DescriptorReader) -> str | None:
+def _find_defect(reader: DescriptorReader, rows: RowTable) -> str | None:
     """Return why the file proves the absence of no descriptor, or None."""
     records = reader.records.export_records
     if not records:
@@ -94,6 +100,7 @@ def _find_defect(reader: DescriptorReader) -> str | None:
     if any(record.exchange_id != reader.exchange_id for record in records):
         return "it is from another exchange"
     is_edited = any(record.row_count != reader.row_count for record in records)
-    if is_edited or reader.records.is_completeness_unverified:
+    has_duplicates = len(rows.find_distinct_rows()) < len(rows)
+    if is_edited or has_duplicates or reader.records.is_completeness_unverified:
         return "it was truncated, edited or saved again after the export"
     return None

@@ -308,7 +308,9 @@ def plan_sync(
 def _build_coverage(reader: DescriptorReader) -> Coverage:
     """The user may have edited an export, and may publish it in another exchange or name."""
     records, publishers = reader.records.export_records, reader.publishers
-    name = min(publishers.exported_publishers, default=publishers.token_publisher)
+    if reader.has_lost_record:
+        return Coverage(defect="it is incomplete, and has lost the record of what it lacks")
+    name = publishers.get_exported_publisher(publishers.token_publisher)
     for record in records:
         has_same_ids = (record.exchange_id, name) == (
             reader.exchange_id,

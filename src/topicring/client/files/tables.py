@@ -11,7 +11,7 @@ import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
 
 from topicring.client.files.columns import get_axis_names
-from topicring.client.files.export_record import RECORD_NAME
+from topicring.client.files.export_record import PARTIAL_MARK_NAME, RECORD_NAME
 from topicring.client.files.spreadsheet import escape_cell
 from topicring.model.api import Descriptor
 from topicring.model.vectors import Vectors
@@ -23,10 +23,15 @@ _DOUBLE_ROUNDED_MAGNITUDE = np.uint32(0x15AE43FD).view(np.float32)
 
 
 def encode_delimited(
-    batches: Iterable[Sequence[Descriptor]], record: bytes, dimensions: int, delimiter: str
+    batches: Iterable[Sequence[Descriptor]],
+    record: bytes,
+    is_partial: bool,
+    dimensions: int,
+    delimiter: str,
 ) -> Iterator[bytes]:
     """`record` fills the last cell of the first row, which without descriptors has no other."""
-    names = [*(name for name, _ in _TEXT_FIELDS), *get_axis_names(dimensions), RECORD_NAME]
+    names = [*(name for name, _ in _TEXT_FIELDS), *get_axis_names(dimensions)]
+    names += [PARTIAL_MARK_NAME, RECORD_NAME] if is_partial else [RECORD_NAME]
     yield f"{delimiter.join(names)}\n".encode()
     buffer = io.BytesIO()
     options = arrow_csv.WriteOptions(include_header=False, delimiter=delimiter)
@@ -40,7 +45,10 @@ def encode_delimited(
         needs_float64 = _DOUBLE_ROUNDED_MAGNITUDE in np.abs(vectors)
         axes = vectors.T.astype(np.float64 if needs_float64 else np.float32, order="C")
         records = pa.array([record_cell, *[None] * (len(batch) - 1)], pa.string())
-        table = pa.table([ids, publishers, sources, titles, metadata, *axes, records], names)
+        marks = [[True] * len(batch)] if is_partial else []
+        table = pa.table(
+            [ids, publishers, sources, titles, metadata, *axes, *marks, records], names
+        )
         arrow_csv.write_csv(table, buffer, options)
         yield _drain_buffer(buffer)
         record_cell = None
@@ -51,18 +59,20 @@ def encode_delimited(
 
 
 def encode_parquet(
-    batches: Iterable[Sequence[Descriptor]], record: bytes, dimensions: int
+    batches: Iterable[Sequence[Descriptor]], record: bytes, is_partial: bool, dimensions: int
 ) -> Iterator[bytes]:
     """pyarrow writes a valid footer even after a failure, so it must not have the real output."""
     buffer = io.BytesIO()
     fields = [*_TEXT_FIELDS, ("vector", pa.list_(pa.float32(), dimensions))]
+    fields += [(PARTIAL_MARK_NAME, pa.bool_())] if is_partial else []
     schema = pa.schema(fields, metadata={RECORD_NAME: record})
     with pq.ParquetWriter(
         buffer, schema, compression="zstd", use_dictionary=["publisher"], write_page_checksum=True
     ) as writer:
         for batch in batches:
             vectors = pa.FixedSizeListArray.from_arrays(_get_vectors(batch).ravel(), dimensions)
-            writer.write(pa.table([*_get_text_columns(batch), vectors], schema=schema))
+            marks = [[True] * len(batch)] if is_partial else []
+            writer.write(pa.table([*_get_text_columns(batch), vectors, *marks], schema=schema))
             yield _drain_buffer(buffer)
     yield _drain_buffer(buffer)
 
