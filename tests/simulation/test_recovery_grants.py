@@ -92,10 +92,14 @@ def test_a_grant_expires_after_an_hour(harness):
     async def run_steps():
         survivor, _ = await lose_majority(harness)
         grant = create_grant(survivor, await preview_recovery(survivor))
-        survivor.host.wall_clock_error = GRANT_LIFETIME + 1
-        await check_grant_is_refused(survivor, grant, InvalidRequestError, "expired")
-        survivor.host.wall_clock_error = GRANT_LIFETIME - 100
-        await execute_grant(survivor, grant)
+
+        def backdate_grant(age):
+            request = replace(grant.request, survey_time=grant.request.survey_time - age)
+            return replace(grant, request=request, issued_at=grant.issued_at - age)
+
+        expired = backdate_grant(GRANT_LIFETIME + 1)
+        await check_grant_is_refused(survivor, expired, InvalidRequestError, "expired")
+        await execute_grant(survivor, backdate_grant(GRANT_LIFETIME - 100))
 
 
 @pytest.mark.parametrize(("error", "message"), [(70.0, "ahead of"), (-70.0, "behind")])
@@ -104,6 +108,7 @@ def test_a_recovery_is_refused_if_its_time_is_far_from_the_administrators(harnes
     async def run_steps():
         survivor, _ = await lose_majority(harness)
         survivor.host.wall_clock_error = error
+        await asyncio.sleep(LEADER_LOSS_DELAY)  # The step makes it reopen its replica.
         grant = create_grant(survivor, await preview_recovery(survivor))
         await check_grant_is_refused(survivor, grant, InvalidRequestError, message)
 
