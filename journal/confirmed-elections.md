@@ -43,6 +43,8 @@ The price: trusted peers that were given up, and return out of reach, answer fro
 | `disks.pml` with 3, 4 and 5 slots, any absent peers, joint configurations | No violation in 43.8, 1.5 and 7.3 million states. A false confirmation gives one. |
 | `evidence.pml`, any 2 old disks after a reboot | The rule of 0.5.0 fails, and the new one passes. |
 | `ConfirmationFuzzer`, 3,000 seeds with a recovery delay of 0.5 s, so that absent members still hold leases | 4,173 majority elections, and no violation of safety. Two seeds elected nobody: the fuzzer had given a slot of 3 to an empty learner, beside a disk that could not be confirmed. That needs a grant. |
+| Simulator: 250 seeds of 3 to 7 peers, each with the operator on a cut-off peer, two thirds with `--trust-disk` | No violation. Three first failed because the test operator left an error unretrieved. |
+| Simulator: 103 ordinary seeds | 102 passed. In 910025, quarantined copies used up the disk reserve after a mistaken recovery, and a write was refused. |
 | 4 of 5 real peers return, one run each | With `--trust-disk` they served 20.3 s after their start. Without it, `recover` took 7.1 s. |
 | Real rings of 3 with one or two peers of 0.5.0, after a reboot | They elected a leader by themselves, as that release does. |
 
