@@ -11,7 +11,7 @@ The plan was to treat three signs as a reboot: a stall of over 15 s, a step betw
 | The wall clock, against the voters' median as a baseline | The median moves when voters die. With 2 wrong clocks and 2 crashes, all survivors would see a jump and give up their ids together. A step of two voters' clocks would expire the other ids. |
 | **A group clock that follows the leader's monotonic clock** | No wall clock takes part. It costs 9 bytes in each append, status, vote and poll reply. |
 
-The first two designs of its rules failed on paper. Adopting every append's time lets a frame that waited 40 s in a partition set the clock back, so that the next one expires the id. Only a recent grant may now do that.
+The first two designs of its rules failed on paper. Adopting every append's time lets a frame that waited 40 s in a partition set the clock back, so that the next one expires the id. A clock now goes back only after 7 s of unbroken contact with the leader.
 Expiring on the word of one member lets one fast clock expire all others, so a candidate and a leader need two witnesses. A vote request carries the time that the pre-vote confirmed, which is how a voter that never campaigns notices.
 
 There is no allowance for drift. It would be 29 minutes after a day's absence, and hide most snapshots. A member that has drifted by 15 s just changes its id once.
@@ -35,6 +35,7 @@ These groups were idle. Under load, a voter that lacks an entry in flight change
 
 - **A restored leader reuses positions.** The consensus fuzzer, with a deep copy of a node as the snapshot, broke log matching in 1 of 60 seeds. Until the first statuses arrive, the leader appends entries at positions that it has forgotten,
   and lagging followers stored them. Keeping "its log under a new id" would have made replicas differ silently. Followers now take no entries from an append that is 15 s behind, and an expired leader deletes its uncommitted entries. 400 seeds then passed.
+- **An elector that was ahead.** At first only a recent grant could set a clock back. In seed 1009 of `ClockFuzzer`, a new id was 18 s ahead of its leader, took no entries, and could get no grant before the entry that admitted it. That stopped the recovery election for good.
 - **Unsynced entries.** `test_lost_majorities.py` pauses the only intact voter for 30 s. Loading its replica again dropped the entries whose sync it had deferred. It now syncs them first, without a reply.
 - **A deadlock in recovery elections.** A leader that had just loaded its log refused a snapshot to an elector until it had applied its last configuration, which waited for that elector.
 

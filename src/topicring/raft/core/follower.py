@@ -21,6 +21,8 @@ class Follower:
         self._match_index = local.log.commit_index
         self._leader_commit_index = 0
         self._round = 0
+        self._round_time = -math.inf
+        self._contact_start = math.inf  # Appends have arrived without a gap since then.
         self._sequence = 0
         self._rejection: Rejection | None = None
         self._reported_synced_index = 0
@@ -225,13 +227,12 @@ class Follower:
 
     def _record_round(self, append: Append, now: float) -> None:
         """Whoever confirms a round knows the deadlines that were fixed up to it."""
-        local, grant = self._local, append.grant
-        # A recent grant shows that a quorum has confirmed the leader's clock, and limits the delay.
-        is_timely = (
-            grant is not None
-            and append.incarnation == local.incarnation
-            and local.lease.is_grant_recent(grant, now)
-        )
+        local, timing = self._local, self._local.timing
+        if now - self._round_time > timing.member_timeout:
+            self._contact_start = now
+        self._round_time = now
+        # No restored leader lasts this long, and no burst of delayed appends does.
+        is_timely = now - self._contact_start > 2 * timing.lease_duration
         local.group_clock.adopt_time(append.group_time, now, is_timely)
         self._round = append.round
         local.highest_deadline = append.highest_deadline

@@ -65,10 +65,6 @@ class LeaseHolder:
                 self._last_read_request = self._last_request
         return self._last_request
 
-    def is_grant_recent(self, grant: Grant, now: float) -> bool:
-        """Return whether `grant` answers a request of the last lease duration."""
-        return now < self._request_times.get(grant.request, -math.inf) + grant.duration
-
     def add_grant(self, grant: Grant, match_index: int) -> None:
         """Use `grant` once the log matches its index. A later truncation does not revoke it."""
         if not rules.is_grant_usable(grant.index, match_index):
