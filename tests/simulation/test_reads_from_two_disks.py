@@ -8,10 +8,14 @@ import pytest
 
 from tests.simulation.recovery_harness import RecoveryHarness, get_keys
 from tests.simulation.script import run_script
+from topicring.curve.interval import KEY_SPACE
+from topicring.index.table import HITS_DECODER
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
+from topicring.model.query import Query
 from topicring.raft.core.leader import Leader
 from topicring.recovery.service import _confirm_leadership
 from topicring.replica.commands import Eviction, FloorCorrection, StrictEviction
+from topicring.replica.messages import SELECT, SelectRequest
 
 # As a new leader does with the entries that it finds, and one of release 0.4.0 with all.
 commit_on_two_disks = mock.patch.object(Leader, "_limit_commit_by_copies", lambda _, index: index)
@@ -196,6 +200,25 @@ def test_only_reads_that_a_write_on_two_disks_could_change_are_partial(is_deleti
         third.start()
         await asyncio.sleep(10.0)
         assert await client.get_descriptor(key, second) is not is_deletion
+
+    run_script(script, [3], request_rate=0.001)
+
+
+def test_reply_to_select_ends_before_the_first_query_that_the_write_could_change():
+    """Release 0.5.0 calls `SELECT` on a peer whose record still has protocol version 4."""
+
+    async def script(controller):
+        key, far_key, (leader, second, third) = await apply_write_on_two_disks(controller, False)
+        vectors = map(controller.client.history.get_vector, (far_key, key, far_key))
+        queries = [(Query(vector.tobytes(), 1), 0) for vector in vectors]
+        request = SelectRequest(KEY_SPACE, queries, {0: ()}, (0, 0), 3.0)
+
+        async def send_request():
+            return await second.peer.endpoint.call(leader.info, SELECT, request, 3.0)
+
+        [encoded_hits] = (await second.process.run(send_request())).hits
+        assert [hit_key for _, hit_key, _ in HITS_DECODER.decode(encoded_hits)] == [far_key]
+        third.start()
 
     run_script(script, [3], request_rate=0.001)
 

@@ -52,16 +52,18 @@ async def write_across_partition(harness, writer_indices):
     return source, leaders, keys, moved_keys
 
 
+@pytest.mark.parametrize("writer_indices", [(), (0,), (1,), (0, 1)], ids=str)
 @pytest.mark.parametrize("kept_index", [0, 1], ids=["source", "target"])
-def test_kept_side_has_its_writes_to_the_moved_keys(harness, kept_index):
+def test_kept_side_has_its_writes_to_the_moved_keys(harness, kept_index, writer_indices):
     @harness.run_test
     async def run_steps():
-        _, leaders, keys, moved_keys = await write_across_partition(harness, (0, 1))
+        _, leaders, keys, moved_keys = await write_across_partition(harness, writer_indices)
         await check_dispute(leaders)
         await keep_side(leaders[0], leaders[kept_index])
         harness.is_balancing = True
         await harness.wait_until_settled()
-        assert harness.list_stored_keys() == [k for k in keys if k != moved_keys[kept_index]]
+        deleted_keys = [moved_keys[index] for index in writer_indices if index == kept_index]
+        assert harness.list_stored_keys() == [k for k in keys if k not in deleted_keys]
 
 
 def test_kept_side_is_restored_although_a_founder_has_quarantined_its_copy(harness):

@@ -85,8 +85,8 @@ class Fuzzer:
             if server.node is None:
                 server.start()
         for _ in range(5):
-            if group.leader is None:
-                self._confirm_intact_disks()  # A group of 3 needs that after a power cut.
+            if group.leader is None and self._has_small_set():
+                self._confirm_intact_disks()  # A larger group must elect a leader by itself.
             group.run_for(5.0)
             self._start_admitted_members()
         if group.leader is None and self._lacks_intact_majority():
@@ -108,9 +108,15 @@ class Fuzzer:
         faulty_names = {server.peer.name for server in self._faulty_servers}
         return [server for server in self.group.running if server.peer.name not in faulty_names]
 
+    def _get_newest_configuration(self):
+        return max(self.group.running, key=lambda s: s.log.last_position).log.configuration
+
+    def _has_small_set(self):
+        return bool(rules.list_small_sets(self._get_newest_configuration()))
+
     def _lacks_intact_majority(self):
         """Unlike a real leader, the fuzzer gives slots to learners that have no copy yet."""
-        configuration = max(self.group.running, key=lambda s: s.log.last_position).log.configuration
+        configuration = self._get_newest_configuration()
         names = {
             server.peer.name for server in self._list_intact_servers() if server.log.last_index
         }

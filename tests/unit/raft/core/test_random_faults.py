@@ -4,6 +4,7 @@ from tests.unit.raft.core.fuzzer import (
     BarrierFuzzer,
     ClockFuzzer,
     ConfirmationFuzzer,
+    Fuzzer,
     RotatingFuzzer,
     SnapshotFuzzer,
     StreamFuzzer,
@@ -11,9 +12,16 @@ from tests.unit.raft.core.fuzzer import (
 )
 
 
+def run_live_seeds(seeds, fuzzer_class=Fuzzer):
+    """Run `seeds`, and require that none of them skips the liveness check."""
+    counters = run_seeds(seeds, fuzzer_class)
+    assert not counters["required_grants"]
+    return counters
+
+
 @pytest.mark.parametrize("first_seed", range(0, 240, 60))
 def test_group_is_safe_under_random_faults_and_live_afterwards(first_seed):
-    counters = run_seeds(range(first_seed, first_seed + 60))
+    counters = run_live_seeds(range(first_seed, first_seed + 60))
     names = (
         "terms",
         "member_changes",
@@ -24,33 +32,33 @@ def test_group_is_safe_under_random_faults_and_live_afterwards(first_seed):
         "recoveries",
     )
     assert min(counters[name] for name in names) > 20
-    assert not counters["required_grants"]
+    assert not counters["expired_ids"]  # No clock stops.
 
 
 def test_disks_of_different_members_may_fail_one_repair_after_another():
-    counters = run_seeds(range(8), RotatingFuzzer)
+    counters = run_live_seeds(range(8), RotatingFuzzer)
     assert min(counters[name] for name in ("rollbacks", "clones", "lost_disks")) > 5
 
 
 def test_truthfully_confirmed_majorities_lose_no_committed_entry():
-    counters = run_seeds(range(32), ConfirmationFuzzer)
+    counters = run_live_seeds(range(32), ConfirmationFuzzer)
     assert min(counters[name] for name in ("majority_elections", "lost_disks", "rollbacks")) > 20
 
 
 def test_deferrable_entries_commit_no_write_on_two_disks():
-    assert run_seeds(range(0, 60, 4), BarrierFuzzer)["commits"] > 100  # Seeds with 3 voters.
+    assert run_live_seeds(range(0, 60, 4), BarrierFuzzer)["commits"] > 100  # Seeds with 3 voters.
 
 
 def test_faulty_clocks_cause_no_stale_lease():
-    counters = run_seeds(range(36), ClockFuzzer)
+    counters = run_live_seeds(range(36), ClockFuzzer)
     assert min(counters[name] for name in ("clock_stops", "wall_clock_faults")) > 50
     assert counters["lease_revocations"] > 5
 
 
 def test_random_faults_during_a_stream_of_routine_writes_keep_the_invariants():
-    counters = run_seeds(range(1, 20, 2), StreamFuzzer)  # Odd seeds have 5 voters.
+    counters = run_live_seeds(range(1, 20, 2), StreamFuzzer)  # Odd seeds have 5 voters.
     assert counters["fast_path_appends"] > 3 * counters["commits"] > 3000
 
 
 def test_group_is_safe_while_a_voter_resumes_from_memory_snapshots():
-    assert run_seeds(range(50, 66), SnapshotFuzzer)["expired_ids"] > 0
+    assert run_live_seeds(range(50, 66), SnapshotFuzzer)["expired_ids"] > 0
