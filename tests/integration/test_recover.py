@@ -3,13 +3,19 @@
 import json
 import subprocess
 import sys
+import urllib.request
 from pathlib import Path
 
 import pytest
 
-from tests.integration.test_cluster_commands import VECTOR, wait_until
+from tests.integration.test_cluster_commands import (
+    VECTOR,
+    fetch_unready_reason,
+    is_ready,
+    wait_until,
+)
 from topicring import Client, LocalCluster
-from topicring.model.errors import UnauthenticatedError
+from topicring.model.errors import UnauthenticatedError, UnavailableError
 from topicring.server.control import send_command
 
 
@@ -54,6 +60,41 @@ def test_one_survivor_recovers_and_the_returning_majority_rejoins(cluster):
         client.register(VECTOR, "https://data.example/after")
         sources = {hit.source for hit in client.query(VECTOR).results}
     assert sources == {"https://data.example/before", "https://data.example/after"}
+
+
+def test_voters_that_were_given_up_dispute_the_recovery_and_keep_their_writes():
+    with LocalCluster(peers=6) as cluster, Client(cluster.peers[0].url) as client:
+        [learner_name] = client.get_ring().ranges[0].learners
+        [learner] = (peer for peer in cluster.peers if peer.name == learner_name)
+        voters = [peer for peer in cluster.peers if peer is not learner]
+        for peer in voters:
+            cluster.kill_peer(peer.name)
+        wait_until(lambda: run_recover(learner, "--dry-run").returncode == 0)
+        assert run_recover(learner, "--yes").returncode == 0
+        cluster.kill_peer(learner.name)  # As if it were cut off.
+        for peer in voters:
+            cluster.start_peer(peer.name)
+        wait_until(lambda: all(map(is_ready, voters)))
+        with Client(voters[0].url, token=cluster.token) as writer:
+            writer.register(VECTOR, "https://data.example/disputed")
+
+        cluster.start_peer(learner.name)
+        wait_until(
+            lambda: all("disputed" in (fetch_unready_reason(p) or "") for p in cluster.peers)
+        )
+        for peer in (learner, voters[0]):
+            assert "recover --keep" in run_command("status", "--url", peer.url).stdout
+            with urllib.request.urlopen(f"{peer.url}/metrics") as response:
+                assert b'topicring_fault{cause="disputed_range"} 1' in response.read()
+            with Client(peer.url) as reader, pytest.raises(UnavailableError):
+                reader.query(VECTOR)
+        refusal = run_recover(learner, "--yes")
+        assert refusal.returncode == 1 and "--keep PEER" in refusal.stderr
+        assert run_recover(learner, "--yes", "--keep", voters[0].name).returncode == 0
+        cluster.wait_until_ready()
+        assert [hit.source for hit in client.query(VECTOR).results] == [
+            "https://data.example/disputed"
+        ]
 
 
 def test_an_operator_without_the_administrators_keys_needs_a_grant(cluster, tmp_path):
