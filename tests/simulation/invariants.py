@@ -92,7 +92,7 @@ class OwnershipMonitor:
             self._recovering_intervals.append(view.state.interval)
 
     def resume(self, replicas):
-        """End `is_suspended`, and start again from the `replicas` of a converged ring."""
+        """End `is_suspended`, and start again from the open `replicas`."""
         self.is_suspended, self.groups = False, {}
         for replica in replicas:
             self.observe_replica(replica)

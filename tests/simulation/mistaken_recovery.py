@@ -12,6 +12,7 @@ from tests.simulation.history import ViolationError
 from tests.simulation.network import Partition
 from tests.simulation.recoveries import SYNC_DELAY
 from tests.simulation.recovery_operator import recover_ranges
+from tests.simulation.resources import wait_for_free_reserves
 from topicring.model.errors import TopicringError
 from topicring.model.request_id import generate_request_id
 
@@ -56,10 +57,12 @@ async def run_mistaken_recovery(exchange, workload):
     await asyncio.sleep(rng.uniform(5, 30))
     if not await recover_ranges(exchange, rng.choice(cut_off + serving), [kept.name]):
         raise ViolationError("the disputed keys got an owner without an operator")
+    exchange.monitor.resume([node.replica for node in exchange.nodes.values() if node.replica])
     await asyncio.sleep(5)
     await workload.stop()
     await exchange.wait_until_converged()
-    exchange.monitor.resume([node.replica for node in exchange.nodes.values()])
+    if exchange.scenario.has_resource_limits:  # The limits follow the rows that the monitor sees.
+        await wait_for_free_reserves(exchange)
 
 
 def _choose_cut_off_nodes(exchange, rng, group_id):

@@ -36,8 +36,7 @@ def test_a_majority_that_missed_a_recovery_neither_answers_nor_acknowledges(harn
         partition = Partition(frozenset(node.name for node in majority))
         harness.exchange.fabric.add_partition(partition)
         for node, fault in zip(majority, faults, strict=True):
-            if fault:
-                getattr(node.process, fault)()
+            getattr(node.process, fault)()
         await harness.recover_ranges(survivor)
         [spare] = harness.add_nodes(1)
         await harness.wait_until(lambda: spare.is_ready)

@@ -23,7 +23,7 @@ class Restoration(msgspec.Struct, frozen=True, array_like=True):
 
     interval: Interval
     version: CopyVersion  # (0, 0) if the keys restarted empty.
-    # Its log, whose prefixes are redundant. No group if an operator chose between rival copies.
+    # Its log, whose prefixes are redundant. No group if a rejected rival could pass for one.
     group_id: GroupId | None = None
     position: Position = (0, 0)
     recovery_id: int = 0

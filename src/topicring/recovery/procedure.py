@@ -427,5 +427,11 @@ def _build_restoration(choice: Choice, replaced_ids: Container[GroupId] = ()) ->
         # Its log grows until the fence arrives, and the takeover gets all of it.
         return Restoration(choice.interval, CopyVersion(copy.version.generation + 1, 0))
     source = copy.describe_source(choice.interval)
-    # With a lineage, a rejected rival could pass for a prefix of this log, and be deleted.
-    return replace(source, group_id=None, lineage=None) if choice.rivals else source
+    # With a lineage, a rejected rival could pass for a prefix of this log, and be deleted. One of
+    # another group with a higher version cannot, so the kept side's old copies become redundant.
+    hides_rival = any(
+        rival.holder.group_id == source.group_id or rival.version <= copy.version
+        for rival in choice.rivals
+        if rival is not copy
+    )
+    return replace(source, group_id=None, lineage=None) if hides_rival else source

@@ -6,7 +6,7 @@ import msgspec
 
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.gossip.range_map import RangeMap
-from topicring.membership.fence import Fence
+from topicring.membership.fence import Dispute, Fence
 from topicring.membership.fences import FenceSet
 from topicring.replica.handoff.steps import Handoff, Participant
 
@@ -76,6 +76,28 @@ def test_rivals_fence_all_owners_of_their_keys_until_a_recovery_knows_both():
 def test_a_fence_that_an_older_peer_has_shortened_is_the_same_fence():
     fence = Fence(100, (HIGH,), (2,), (1,), (), 0, ())
     shortened = msgspec.structs.replace(fence, known_generations=None)
+    for arrival_order in itertools.permutations([fence, shortened]):
+        assert create_fence_set(arrival_order).fences == [fence]
+
+
+def test_dispute_stops_all_owners_of_its_keys_until_a_fence_lists_it():
+    fence = Fence(100, (KEY_SPACE,), (1, 2), (), (), 0, (), survey_time=1.0)
+    disputed = msgspec.structs.replace(fence, disputes=(Dispute(2, HIGH),))
+    uninformed = Fence(200, (KEY_SPACE,), (), (), (), 100, (100,), is_settlement=True)
+    for arrival_order in itertools.permutations([fence, disputed, uninformed]):
+        fence_set = create_fence_set(arrival_order)
+        assert fence_set.list_disputed_intervals() == [HIGH]
+        assert fence_set.covers(20, 200, KEY_SPACE) and not fence_set.covers(21, 201, LOW)
+    informed = msgspec.structs.replace(uninformed, survey_time=2.0, resolved_disputes=((100, 2),))
+    for arrival_order in itertools.permutations([fence, disputed, uninformed, informed]):
+        fence_set = create_fence_set(arrival_order)
+        assert not (fence_set.is_disputed or fence_set.covers(20, 200, KEY_SPACE))
+
+
+def test_relay_of_release_0_5_removes_nothing_from_a_known_fence():
+    fence = Fence(100, (HIGH,), (2,), (), (), 0, (), (), (), False, 1.0, (3,), ((50, 1),))
+    fence = msgspec.structs.replace(fence, disputes=(Dispute(2, HIGH),))
+    shortened = Fence(*msgspec.structs.astuple(fence)[:10])
     for arrival_order in itertools.permutations([fence, shortened]):
         assert create_fence_set(arrival_order).fences == [fence]
 

@@ -16,10 +16,11 @@ from tests.unit.recovery.support import (
     build_state,
 )
 from topicring.curve.interval import KEY_SPACE
-from topicring.membership.fence import CopyVersion, Fence, Restoration
+from topicring.membership.fence import CopyVersion, Dispute, Fence, Restoration
 from topicring.model.errors import InvalidRequestError, UnavailableError
 from topicring.raft.core.state import Lineage, Recovery
 from topicring.recovery.planner import _merge_choices, plan_recovery
+from topicring.recovery.procedure import _build_restoration
 from topicring.recovery.ranking import Choice, choose_copies, list_copies
 from topicring.recovery.survey import Survey, SurveyedCopy, SurveyedGroup
 from topicring.replica.handoff.steps import Incoming, Outgoing, SourcePhase, TargetPhase
@@ -266,3 +267,37 @@ def test_peer_that_is_listed_for_two_ranges_can_be_kept_for_one():
     assert next(choose_copies([HIGH], copies, survey, ["a", "c"])).copy is None
     with pytest.raises(InvalidRequestError, match="no range with several copies starts at 9"):
         list(choose_copies([KEY_SPACE], copies, survey, ["a", "c:9"]))
+
+
+def choose_disputed_copy(kept_names, groups=(), is_disputer_present=True):
+    """Group 1, on peer a, disputes the fence under which group 2, on peer b, has taken over."""
+    holders = [build_owner_copy("b", 2, 100), build_owner_copy("a", 1, 1)]
+    fence = build_fence(100, live_ids=(4,), disputes=(Dispute(1, KEY_SPACE),))
+    return choose_copy(holders[: 1 + is_disputer_present], [fence], kept_names, groups)
+
+
+@pytest.mark.parametrize(
+    ("kept_names", "expected_name"), [("", None), ("a", "a"), ("b", "b"), ("ab", None), ("c", None)]
+)
+def test_only_a_peer_of_one_side_decides_a_dispute(kept_names, expected_name):
+    choice = choose_disputed_copy(list(kept_names), [build_live_group("c", 4, LOW)])
+    assert (choice.copy and choice.copy.holder.name) == expected_name
+    assert [copy.holder.name for copy in choice.rivals] == ["b", "a"]
+    assert [copy.holder.name for copy in choice.emptied_rivals] == ["b"]
+
+
+def test_dispute_of_an_unreachable_group_still_needs_a_choice():
+    assert choose_disputed_copy([], is_disputer_present=False).copy is None
+    assert choose_disputed_copy(["b"], is_disputer_present=False).copy.holder.name == "b"
+
+
+@pytest.mark.parametrize("kept_name", ["a", "b"])
+def test_restoration_of_a_choice_never_includes_the_rejected_copy(kept_name):
+    choice = choose_disputed_copy([kept_name])
+    restoration = _build_restoration(choice)
+    redundant_names = [
+        copy.holder.name
+        for copy in choice.rivals
+        if restoration.lineage and restoration.includes(copy.describe_source(HIGH))
+    ]
+    assert redundant_names == (["a"] if kept_name == "a" else [])
