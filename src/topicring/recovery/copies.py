@@ -227,7 +227,6 @@ def summarize_state(state: RangeState) -> StateSummary:
         state.incoming,
         state.table.count_rows(KEY_SPACE),
         get_issue_time(last_request) if last_request else None,
-        state.written_generation >= state.generation,
     )
 
 

@@ -43,8 +43,8 @@ class _Header(msgspec.Struct):
     request_floor: bytes
     request_count: int
     evicted_spans: tuple[TimeSpan, ...] = ()
-    written_generation: int | None = None  # Release 0.4 ignores it, and leaves it out.
-    recovery_floor: bytes = b""  # Likewise.
+    written_generation: int | None = None  # Only release 0.5 sets it.
+    recovery_floor: bytes = b""  # Release 0.4 leaves it out.
     last_write_index: int = 0
 
 
@@ -53,7 +53,6 @@ class RangeState:
         self.manifest = manifest
         self.interval: Interval | None = None  # The keys that this group answers reads for.
         self.generation = 0
-        self.written_generation = 0  # No write was applied at a later one. Members may differ.
         self.last_write_index = 0  # In this group's log. 0 if unknown, or if there is none.
         self.outgoing: Outgoing | None = None
         self.incoming: Incoming | None = None
@@ -115,7 +114,6 @@ class RangeState:
         )
 
     def _execute_write(self, write: Write) -> bytes:
-        self.written_generation = self.generation
         if write.rows is None:
             outcomes = self.table.delete(write.keys, write.publisher)
         else:
@@ -140,9 +138,8 @@ class RangeState:
             self.history.floor,
             len(records),
             self.history.evicted_spans,
-            self.written_generation,
-            self.history.recovery_floor,
-            self.last_write_index,
+            recovery_floor=self.history.recovery_floor,
+            last_write_index=self.last_write_index,
         )
         return itertools.chain(
             [msgspec.msgpack.encode(header)],
@@ -169,8 +166,6 @@ class RangeState:
         header = msgspec.msgpack.decode(first, type=_Header)
         state.interval, state.generation = header.interval, header.generation
         state.last_write_index = header.last_write_index
-        written = header.written_generation
-        state.written_generation = header.generation if written is None else written
         state.outgoing, state.incoming = header.outgoing, header.incoming
         state.history.raise_floor(max(header.recovery_floor, header.request_floor))
         state.history.lower_floor(header.request_floor)
