@@ -32,3 +32,5 @@ That is the first row of the table. With those two dials refused, the same seed 
 **Cost.** If every peer of the exchange was stopped or paused, and every group lacks a voter, the ranges wait for it or for `recover`. A leader steps down after such a pause. `recover` takes 18 s longer. One new method.
 
 **Tests.** `tests/simulation/test_returning_majority.py`. Each row of the table has an expected failure: `only partitioned`, a whole group behind a partition, and the pause of 60 s.
+
+**Since 0.6,** this is a limit: it needs a false statement in a grant, and ends in a [dispute](disputes.md) at first contact. Its tests check that, and are no expected failures.

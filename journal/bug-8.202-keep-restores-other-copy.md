@@ -9,3 +9,4 @@
 - **Cost.** None.
 - **Tests.** `test_group_from_a_settlement_is_on_neither_side`, `test_listed_peer_selects_its_listed_copy_and_not_its_present_group`. The expected failure is `test_peer_that_is_listed_for_two_ranges_can_be_kept_for_one`.
 - **Independent attempt.** At each request for `--keep` in 380 new seeds, every single name and every pair was planned. None chose against a listed peer. A case built from the code did, on real processes: [8.215](bug-8.215-keep-prefers-present-group.md).
+- **Closed.** `--keep PEER:START` names one range, and the test passes. See [disputes](disputes.md).

@@ -1,4 +1,4 @@
-# One partitioned voter lets a returning majority serve old data (open)
+# One partitioned voter lets a returning majority serve old data (a limit)
 
 **Found by** a model testing the check for a missed recovery, on real processes.
 
@@ -11,3 +11,5 @@ Refusing both is possible: distrust a member that has had no leader for 15 s. Th
 That is an ordinary outage, while run 2 needs an operator who declares a running peer lost, and [who can still lose writes](bug-1.11-returning-majority.md) by doing so. It was not built.
 
 **Test.** The case `one partitioned` in `tests/simulation/test_returning_majority.py` is expected to fail.
+
+**Since 0.6,** this is a limit: it needs a false statement in a grant, and ends in a [dispute](disputes.md) at first contact. Its tests check that, and are no expected failures.
