@@ -308,8 +308,29 @@ def test_cell_that_dialect_never_writes_is_refused(dialect, cell):
 
 
 def test_backslashes_in_csv_are_text_whatever_other_rows_hold():
-    for other_titles in ([], [r"\N"], [r"\alpha"]):
+    for other_titles in ([], [r'"\N"'], [r"\alpha"], ["NULL"]):
         assert read_titles(format_titles([r"C:\\new", *other_titles], ","))[0] == r"C:\\new"
+
+
+@pytest.mark.parametrize("step", [1, -1])
+@pytest.mark.parametrize(
+    ("cell", "title"), [(r'"$\\alpha$"', r"$\alpha$"), ('"Two\\\nlines"', "Two\nlines")]
+)
+def test_csv_with_null_marker_and_escape_requires_dialect(cell, title, step):
+    content = format_titles([cell, r"\N"][::step], ",")
+    assert "--dialect mysql-csv gives" in describe_refusal(content)
+    assert read_titles(content, dialect="mysql-csv") == [title, None][::step]
+    assert read_titles(content, dialect="csv") == [cell[1:-1], None][::step]
+    titles = read_titles(format_titles([r"C:\data\new", r"\N"][::step], ","))
+    assert titles == [r"C:\data\new", None][::step]
+
+
+def test_stray_quotation_marks_in_several_unpublished_cells_join_no_rows():
+    rows = ["source v0 a b c v1", 's 1 x "y z 2', 't 1 5" "p q" 2']
+    content = "".join(row.replace(" ", "\t") + "\n" for row in rows)
+    assert "--dialect text" in describe_refusal(content)
+    assert len(read_rows(content, dialect="text")) == 2
+    assert len(read_rows(content, dialect="csv")) == 1
 
 
 @pytest.mark.parametrize(

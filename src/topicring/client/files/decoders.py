@@ -99,6 +99,12 @@ EXPORT_DECODERS = {
 DECODERS = WRITER_DECODERS | EXPORT_DECODERS
 
 
+def has_escapes(raw_cell: str) -> bool:
+    """Return whether `raw_cell` has a backslash, and a database could have written each one."""
+    characters = set(_BACKSLASH_PATTERN.findall(raw_cell))
+    return bool(characters) and characters <= {*_BACKSLASH_ESCAPES, *'"\r\n,;'}
+
+
 def _preserve_escapes(lines: Iterable[str], syntax_characters: str) -> Iterator[str]:
     """Escape each backslash escape for `csv`, which would turn both \\n and \\\\n into letters.
 

@@ -147,7 +147,10 @@ class DelimitedReader(TextRecordReader):
                 if _is_empty(cells):
                     continue
                 decoder.set_row(row_number, cells, row_text)
-                if span > 1 and self._count_quoted_vectors(cells, header.delimiter, layout) > 1:
+                if span > 1 and (
+                    decoder.may_join_rows()
+                    or self._count_quoted_vectors(cells, header.delimiter, layout) > 1
+                ):
                     reason = _describe_merge(line_number, span)
                     yield row_number, None, f"{reason}; {_QUOTING_REMEDY}"
                 elif len(cells) != column_count:

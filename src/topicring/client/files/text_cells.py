@@ -15,6 +15,7 @@ from topicring.client.files.decoders import (
     NULL_CELLS,
     WRITER_DECODERS,
     Decoder,
+    has_escapes,
 )
 from topicring.client.files.formats import NA_HINT, CellError, InvalidFileError, ReadOptions
 from topicring.client.files.spreadsheet import describe_placeholder, is_error_value
@@ -25,6 +26,7 @@ ESCAPE_HINT = "remove it, or start the cell with an apostrophe and pass --dialec
 _MARKER_INITIALS = "N\\<#E'"
 _NONSTANDARD_DELIMITERS = "\t|"
 _APOSTROPHE_DECODERS = {name: DECODERS[name] for name in ("csv", "export")}
+_DUMP_DECODERS = {name: DECODERS[name] for name in ("csv", "mysql-csv", "postgresql")}
 _EXCERPT_CONTEXT_LENGTH = 30
 
 
@@ -58,6 +60,8 @@ class TextCellDecoder:
         self._raw_cell_pattern = re.compile(
             rf'{separator}({padding}"[^"]*(?:""[^"]*)*"(?![^{separator}\r\n])|[^{separator}\r\n]*)'
         )
+        self._has_escaped_null = False
+        self._escape_error: InvalidFileError | None = None
         self._row_number = 0
         self._cells: Sequence[str] = ()
         self._row_text = ""
@@ -70,6 +74,14 @@ class TextCellDecoder:
             for index in self._published_indices:
                 if index < len(raw_cells) and _has_marks(raw_cells[index]):
                     raise self._build_dialect_error(index, WRITER_DECODERS)
+        elif self._needs_dialect and "\\" in row_text:
+            self._check_database_dump()
+
+    def may_join_rows(self) -> bool:
+        """Return whether the row has several lines, and each is a row if no cell is quoted."""
+        lines = [line for line in io.StringIO(self._row_text, newline="") if not line.isspace()]
+        counts = {line.count(self._delimiter) + 1 for line in lines}
+        return self._refuses_marks and len(lines) > 1 and counts == {len(self._layout.names)}
 
     def decode_source(self, is_exported: bool) -> str:
         """A row that `is_exported` was published, so a label such as "Total" is its source."""
@@ -106,6 +118,16 @@ class TextCellDecoder:
     def decode_json_text(self, index: int) -> str:
         cell = self._cells[index]
         return "" if cell in self._decoder.null_cells else self._unescape_cell(index)
+
+    def _check_database_dump(self) -> None:
+        """Refuse CSV with a database's null marker and, in any row, a published escape."""
+        raw_cells = self._split_raw_cells()
+        self._has_escaped_null = self._has_escaped_null or "\\N" in raw_cells
+        for index in self._published_indices:
+            if not self._escape_error and index < len(raw_cells) and has_escapes(raw_cells[index]):
+                self._escape_error = self._build_dialect_error(index, _DUMP_DECODERS)
+        if self._has_escaped_null and self._escape_error:
+            raise self._escape_error
 
     def _unescape_cell(self, index: int) -> str:
         try:
