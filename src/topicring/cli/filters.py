@@ -2,13 +2,15 @@
 
 A typing mistake in the shorthand would be a valid condition that silently matches nothing. So text
 with another operator, stray spaces or quotation marks is refused. Text that may well be a stored
-value, such as `CC0,MIT`, is refused only if no descriptor has it.
+value, such as `CC0,MIT`, is refused only if no descriptor has it, and so is a misspelt field.
 """
 
+import difflib
 import json
 import re
 import shlex
-from collections.abc import Callable, Iterable
+import sys
+from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
 import click
@@ -45,16 +47,23 @@ _ADVICE = {
     r"^[^=]*=([^?]*[,;&|]|.*\s|.*\W(?=publisher=|metadata\.))[\w.]+\s*!?[=<>\u2260\u2264\u2265]": (
         "give each condition its own --filter"
     ),
-    rf"^\w+\.[^=]+(\W|__){_OPERATOR_WORDS}\W?=|={_OPERATOR_WORDS}[:.(\s]|=\{{": _RANGE_ADVICE,
-    r"=[\d.-]+(\.\.|\sto\s|\s-\s|\u2013)|=\d{4}[-:]\d{4}$|=\d+\+$": _RANGE_ADVICE,
+    rf"^\w+\.[^=]+(\W|__){_OPERATOR_WORDS}\W?=|=\$?{_OPERATOR_WORDS}[:.(\s]|=\{{": _RANGE_ADVICE,
+    r"=[\d.-]+(\.\.|\sto\s|\s-\s|\u2013)|=\d{4}[-:~/ ]\d{4}$|=\d+[-+]$": _RANGE_ADVICE,
+    r"=(\.\.|(since|after|before|from|until)[: ])\d": _RANGE_ADVICE,
     r"=.*([,;|]|\s(?-i:OR|AND|NOT)\s)|=[\[(]|=\S+\s(or|and)\s\S+$": _IN_ADVICE,
     r"^publisher=.*\s|^[^=]*\[\d*\]=": _IN_ADVICE,
     r"^metadata\.(\.|metadata\.)|^[^=]*[-+?.]=": "write metadata.NAME=VALUE",
-    r"=.*(\*|\D%$)|=\S+\?$|=%|=/.*/$": 'there are no wildcards; write {"KEY": {"prefix": "a"}}',
+    r"=.*(\*|\.\+|\D%$)|=\S+\?$|=%|=/.*/$": (
+        'there are no wildcards; write {"KEY": {"prefix": "a"}}'
+    ),
     r"=(null|none|nan)$": "a null or a missing field matches only not_in",
     r"=(\+[\d.]+|-?\.\d+|-?\d+\.)$": f"write {NUMBER_FORMAT}",
+    r"=\$\{?[a-z_]\w*\}?$": "a shell expands no variable in single quotation marks",
     rf"=.*[{_QUOTES}]$": "leave out the quotation mark",
 }
+# A field that is present and not null or an object meets one of these conditions.
+_EXISTENCE_CONDITIONS = {"prefix": ""}, {"gte": -sys.float_info.max}, {"in": [False, True]}
+_MIN_FIELD_SIMILARITY = 0.8  # As of `license` and `licence`, or `yer` and `year`.
 
 
 def parse_filters(texts: Iterable[str]) -> dict[str, Any]:
@@ -81,6 +90,32 @@ def check_literal_values(texts: Iterable[str], may_match: Callable[[dict[str, An
             continue
         if (advice := _find_advice(text)) and not may_match(_parse_equality(text)):
             raise _build_error(text, f"no descriptor has this value; {advice}")
+
+
+def check_field_names(
+    texts: Iterable[str],
+    sample_fields: Callable[[], Collection[str]],
+    may_match: Callable[[dict[str, Any]], bool],
+) -> None:
+    """Refuse a KEY=VALUE whose field no descriptor has, if it resembles one of `sample_fields`."""
+    for text in texts:
+        key = text.partition("=")[0]
+        if not key.startswith("metadata."):
+            continue
+        name, fields = key.removeprefix("metadata."), sample_fields()
+        if name in fields or not (similar := _find_similar_field(name, fields)):
+            continue
+        if not any(may_match({key: condition}) for condition in _EXISTENCE_CONDITIONS):
+            advice = f"no descriptor has the field {name!r}, but some have {similar!r}"
+            raise _build_error(text, advice)
+
+
+def _find_similar_field(name: str, fields: Collection[str]) -> str | None:
+    """A field is also similar with an operator or a member after it, as in `year_gte`."""
+    folded_name, fields_by_key = name.casefold(), {each.casefold(): each for each in sorted(fields)}
+    keys = difflib.get_close_matches(folded_name, fields_by_key, 1, _MIN_FIELD_SIMILARITY)
+    keys += [key for key in fields_by_key if re.match(rf"{re.escape(key)}[\W_]", folded_name)]
+    return fields_by_key[keys[0]] if keys else None
 
 
 def _parse_equality(text: str) -> dict[str, Any]:

@@ -9,7 +9,7 @@ from typing import Any
 
 import click
 
-from topicring.cli.filters import check_literal_values, parse_filters
+from topicring.cli.filters import check_field_names, check_literal_values, parse_filters
 from topicring.cli.options import (
     VECTOR_HELP,
     add_client_options,
@@ -26,6 +26,7 @@ from topicring.model.api import DEFAULT_K, MAX_K, Hit, QueryResponse
 
 PARTIAL_EXIT_CODE = 3
 MAX_TITLE_LENGTH = 48
+_FIELD_SAMPLE_COUNT = 100
 
 
 # Otherwise a negative coordinate would be an unknown option.
@@ -98,7 +99,10 @@ def run_query(
     except PartialResultError as error:
         answer = error.answer
     if not (answer.results or answer.partial):
-        check_literal_values(filters, functools.partial(_may_match, client, values, like))
+        may_match = functools.partial(_may_match, client, values, like)
+        check_literal_values(filters, may_match)
+        sample_fields = functools.cache(lambda: _sample_fields(client, values, like))
+        check_field_names(filters, sample_fields, may_match)
     if as_json:
         print_json(answer)
     elif as_csv:
@@ -125,6 +129,15 @@ def _may_match(
     except PartialResultError:
         return True
     return bool(answer.results)
+
+
+def _sample_fields(client: Client, vector: list[float] | None, like: str | None) -> set[str]:
+    """Return the metadata fields of the nearest descriptors."""
+    try:
+        answer = client.query(vector, _FIELD_SAMPLE_COUNT, like=like, allow_partial=False)
+    except PartialResultError as error:
+        answer = error.answer
+    return {name for hit in answer.results for name in hit.metadata}
 
 
 def _parse_after(text: str) -> dict[str, Any]:

@@ -24,7 +24,8 @@ ROWS = {
 def rows(monkeypatch):
     """Answer the command's queries with the oracle."""
 
-    def answer_query(client, vector, k, *, filter, **options):
+    def answer_query(client, vector, k, *, filter=None, **options):
+        filter = filter or {}
         compile_filter(filter)
         hits = [
             api.Hit("", source, "noaa", metadata, 0.0)
@@ -85,7 +86,9 @@ def test_refusal_suggests_a_filter_that_finds_the_row(rows, text):
         ('"in"', ["x=CC0,MIT", "x=CC0|MIT", "x=CC0 OR MIT", "x=CC0 or MIT", "x=[CC0]", "x[0]=CC0"]),
         ('"gte"', ["n=2010..2020", "n=2010-2020", "n=gte:2015", "n[gte]=2015", "n__gte=2015"]),
         ('"gte"', ["n.gte=2015", "n=2015+", 'n={"gte": 2015}', "x=not MIT", "n gte 2015", "x"]),
-        ("no wildcards", ["x=CC*", "x=*", "x=CC%", "x=/CC/", "x=CC?"]),
+        ('"gte"', ["n=..2015", "n=2015-", "n=$gte:2015", "n=2015~2020", "n=since 2015"]),
+        ("expands no variable", ["x=$LICENCE", "x=${LICENCE}"]),
+        ("no wildcards", ["x=CC.+", "x=CC*", "x=*", "x=CC%", "x=/CC/", "x=CC?"]),
         ("decimal point", ["n=2,015", "n=2 015", "n=-1,5", "n=+2015", "n=.5", "n>=10 000"]),
         ("2020-06-01", ["at=01/03/2026", "at=1.3.2026", "at=2026-3-1", "at>=March 1, 2026"]),
         ("not_in", ["x=null"]),
@@ -105,6 +108,19 @@ def test_refusal_gives_the_json_for_the_literal_text(rows, value):
     assert run_query(*shlex.split(literal)) == []
     rows["literal"] = {"x": value}
     assert run_query(*shlex.split(literal)) == ["literal"]
+
+
+@pytest.mark.parametrize(
+    "name", ["license", "Licence", "licences", "licence__exact", "licence.id", "licence\\"]
+)
+@pytest.mark.parametrize("value", ["MIT", -1e300, False])
+def test_misspelt_field_is_refused_unless_a_descriptor_has_it(rows, name, value):
+    rows["licensed"] = {"licence": "CC0"}
+    assert "some have 'licence'" in run_query(f"metadata.{name}=CC0")
+    assert run_query(json.dumps({f"metadata.{name}": "CC0"})) == []
+    assert run_query("metadata.colour=CC0") == []
+    rows |= {f"near{index}": {} for index in range(100)} | {"distant": {name: value}}
+    assert run_query(f"metadata.{name}=CC0") == []
 
 
 def test_plain_and_stored_values_are_not_refused(rows):
@@ -132,8 +148,11 @@ def test_plain_and_stored_values_are_not_refused(rows):
 DATES = ["2020/06/01", "06/01/2020", "6/1/20", "1.6.2020", "1. 6. 2020", "2020-6-1", "2020-13-45"]
 DATES += ["2021-02-29", "2020-06-01T25:00", "2020-06-01 9:30", "2020-06-01 ", "2020-6", "06/2020"]
 DATES += ["June 1, 2020", "Jun 2020", "1 juin 2020", "01-Jun-2020", "2020年6月1日"]
+DATES += ["1-Jun-20", "01.06.20", "01-06-20", "2020/06", "2020 06 01", "2020-Jun-01", "01JUN2020"]
+DATES += ["Mon, 01 Jun 2020 00:00:00 GMT", "Mon Jun  1 00:00:00 UTC 2020", "Monday, June 1, 2020"]
+DATES += ["2020 June 1", "2020-Jun", "2020-06-01_10:00", "now-7d", ">=2020-06-01", "'2020-06-01'"]
 NUMBERS = ["10 000", "10\u202f000", "10,000", "1,5", "1.000,5", "1.000.000", "10'000", "\u22125"]
-NUMBERS += ["$5", "10k", "2.5 MB", "50%"]
+NUMBERS += ["$5", "10k", "2.5 MB", "50%", "10$", "1.5M", ">2015", '"2015"']
 
 
 @pytest.mark.parametrize("text", DATES + NUMBERS)
@@ -150,5 +169,6 @@ def test_api_accepts_other_text_as_a_bound():
     for text in (
         *("2020", "2020-06", "2020-06-01", "2020-06-01T", "2020-06-01 12:00:00.5+00:00", "2019-20"),
         *("1.2.3", "1.000", "10.5281/zenodo", "1234-5678", "Report 2020", "A10", "", "9" * 60_000),
+        *("March", "Mars 2", "Novel 3", "now", "10.2.13", "20200601", "3M", "<b>", "10:30:00"),
     ):
         assert compile_filter({"metadata.x": {"gte": text}})
