@@ -182,11 +182,12 @@ def test_kept_side_includes_the_writes_of_members_that_have_quarantined_their_co
         await harness.check_nothing_is_lost()
 
 
-def test_restarts_widen_no_dispute_to_keys_that_a_group_has_given_away(harness):
+@pytest.mark.parametrize("serving_index", [0, 2])
+def test_restarts_widen_no_dispute_to_keys_that_a_group_has_given_away(harness, serving_index):
     @harness.run_test
     async def run_steps():
         groups = await harness.start_groups(3)
-        [serving] = (nodes for nodes in groups if harness.exchange.nodes["p0"] in nodes)
+        serving = groups[serving_index]  # One of the outer groups began with all keys.
         others = [node for nodes in groups for node in nodes if nodes is not serving]
         interval = serving[0].replica.state.interval
         with cut_off(harness, serving):
