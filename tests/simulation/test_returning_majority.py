@@ -124,20 +124,28 @@ async def pause_nodes(nodes, duration):
         node.process.resume()
 
 
-@pytest.mark.parametrize("reason", ["other host", "earlier restart"])
+@pytest.mark.parametrize(
+    "reason", ["other host", "other host in an upgrade", "earlier restart", "running host"]
+)
 def test_a_pause_needs_the_absent_voter_if_that_may_have_recovered(harness, reason):
+    """Only the first case expires the ids. In the others, `FenceCheck` alone stops the voters."""
+
     @harness.run_test
     async def run_steps():
-        if reason == "earlier restart":
+        if reason in ("earlier restart", "running host"):
             harness.exchange.scenario = replace(harness.exchange.scenario, peers_per_host=5)
+        harness.exchange.older_names = {"p0"} if reason.endswith("upgrade") else set()
         [[absent, *others]] = await harness.start_groups(1)
         harness.destroy_nodes([absent])
         if reason == "earlier restart":
             harness.destroy_nodes(others)
             harness.restore_nodes(others)
         await asyncio.sleep(LEADER_LOSS_DELAY)
-        hosts = dict.fromkeys(node.host for node in others)
-        await asyncio.gather(*(host.suspend_processes(60) for host in hosts))
+        if reason == "running host":
+            await pause_nodes(others, 60)
+        else:
+            hosts = dict.fromkeys(node.host for node in others)
+            await asyncio.gather(*(host.suspend_processes(60) for host in hosts))
         await asyncio.sleep(30)
         assert not any(node.is_ready for node in others)
 
