@@ -434,6 +434,7 @@ def test_bound_that_is_no_valid_date_or_number_is_refused(page, server, publish_
     dates = ["2020/06/01", "06/01/2020", "2020-6-1", "2020-13-45", "2021-02-29", "1.6.2020"]
     dates += ["2020-06-01T25:00", "2020-06-01 9:30", "2020-06-01T10:00+24:00", "2020-13", "today"]
     dates += ["June 1, 2020", "juin 2020", "Jun-2020", "2020年6月1日"]
+    dates += ["Jun-20", "June2020", "Q1-2020", "now-7d", "last week"]
     numbers = ["10 000", "10,000", "1,5", "1.000.000", "10'000", "10k", "$5", "5 MB", "50%"]
     for text in dates + numbers:
         expect_refusal(page, server, f"x gte {text}", f"“{text}” is neither")

@@ -8,7 +8,11 @@ const ISO_TIME = new RegExp(String.raw`^(\d{4}-\d\d)(?:(-\d\d)(?:[T ]([01]\d|2[0
   + String.raw`(?:(:[0-5]\d)(?:(:[0-5]\d|:60)(\.\d+)?)?)?(?:Z| ?([+-]\d\d)(?::?(\d\d))?)?)?)?$`, "i");
 // A bound with digits is text only if it is one word that starts with a letter, as B12 is.
 const CODE = /^\p{L}\S*$/u;
-const NAMED_DATE = /^\p{L}{3,}\.?[-/](\d\d?[-/])?\d{4}$|^(now|today|yesterday|tomorrow)$/iu;
+const NAMED_DATE = new RegExp([
+  String.raw`^(\p{L}{3,}\.?|[QH]\d)[-/](\d\d?[-/])?\d{4}$`,
+  String.raw`^(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[-/.]?\d\d`,
+  String.raw`^(now|today|yesterday|tomorrow)([-+/].*)?$|^(last|this|next) (week|month|year)$`,
+].join("|"), "iu");
 
 const DATE_ADVICE = "Write a date as 2020-06-01, and a time as 2020-06-01T12:00:00Z.";
 const NUMBER_ADVICE = "Write a number as 10000.5, with a decimal point and without thousands separators or a unit.";
