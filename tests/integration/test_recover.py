@@ -83,13 +83,15 @@ def test_voters_that_were_given_up_dispute_the_recovery_and_keep_their_writes():
             lambda: all("disputed" in (fetch_unready_reason(p) or "") for p in cluster.peers)
         )
         for peer in (learner, voters[0]):
-            assert "recover --keep" in run_command("status", "--url", peer.url).stdout
+            status = run_command("status", "--url", peer.url).stdout
+            assert "recover --keep" in status and "Restart or reconnect" not in status
             with urllib.request.urlopen(f"{peer.url}/metrics") as response:
                 assert b'topicring_fault{cause="disputed_range"} 1' in response.read()
             with Client(peer.url) as reader, pytest.raises(UnavailableError):
                 reader.query(VECTOR)
         refusal = run_recover(learner, "--yes")
         assert refusal.returncode == 1 and "--keep PEER" in refusal.stderr
+        assert "(1 descriptors in its copy of [0, end)" in refusal.stderr
         assert run_recover(learner, "--yes", "--keep", voters[0].name).returncode == 0
         cluster.wait_until_ready()
         assert [hit.source for hit in client.query(VECTOR).results] == [
@@ -111,6 +113,7 @@ def test_an_operator_without_the_administrators_keys_needs_a_grant(cluster, tmp_
     refused = run_recover(survivor, "--yes", "--allow-empty", "--minority")
     hidden_path.rename(state_path)
     assert refused.returncode == 1 and "topicring grant-recovery" in refused.stderr
+    assert "on one of them, which needs no grant" in refused.stderr
     with pytest.raises(UnauthenticatedError):  # The peer checks the grant, not the command.
         send_command(Path(survivor.data_dir), "execute-grant", 10, grant="a" * 100_000)
     keys = "--exchange-dir", cluster.exchange_dir

@@ -28,7 +28,8 @@ from topicring.trust.recovery_grant import read_recovery_file
 
 _GRANT_STEPS = """\
 nothing was done: this recovery needs a grant from the exchange's administrator. If the missing \
-peers can be restarted or reconnected, do that instead. Otherwise:
+peers can be restarted or reconnected, do that instead. If most voters of the range run with \
+their disks, as after a power cut, run `recover` on one of them, which needs no grant. Otherwise:
   1. Here: repeat this command with --request FILE, and send FILE to the administrator.
   2. The administrator: topicring grant-recovery FILE --exchange-dir DIR --output GRANT
   3. Here: topicring recover --data-dir {data_directory} --grant GRANT

@@ -66,6 +66,8 @@ def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: 
         _print_ranges([entry for entry in ring.ranges if show_ranges or _list_conditions(entry)])
         if peer.refused_links:
             _print_refusals(peer.refused_links)
+        elif peer.disputed:
+            _print_dispute_hint()
         elif summary.leaderless_count and peer.may_be_cut_off:
             _print_partition_hint()
         elif summary.leaderless_count:
@@ -281,6 +283,13 @@ def _print_refusals(refusals: dict[str, str]) -> None:
     print_line(f"Links to {len(refusals):,} running peers are refused. Their data is not lost.")
     for address, reason in sorted(refusals.items())[:_MAX_PRINTED_REFUSALS]:
         print_line(f"  {address}: {reason}")
+
+
+def _print_dispute_hint() -> None:
+    print_line()
+    print_line("Disputed keys stay unavailable until the administrator grants a choice of copies.")
+    print_line("Keep the peers of all sides running, and empty no data directory.")
+    print_line("`topicring recover --dry-run` on a peer's host lists the copies.")
 
 
 def _print_partition_hint() -> None:

@@ -376,6 +376,7 @@ class Status(Struct, frozen=True, omit_defaults=True):
     watermark_path: str | None = None
     warnings: list[str] = []  # What this peer's operator should mend, and how.
     may_be_cut_off: bool = False  # It reaches at most half of the ranges.
+    disputed: bool = False  # Some keys stay stopped until `recover --keep` chooses a copy.
     read_mode: str | None = None  # "lease" or "quorum".
     read_mode_reason: str | None = None  # Why it is "quorum".
     read_mode_remedy: str | None = None

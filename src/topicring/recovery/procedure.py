@@ -356,6 +356,8 @@ def _check_rivals(undecided_choices: list[Choice]) -> None:
     def describe_copy(choice: Choice, copy: Copy) -> str:
         holder = copy.holder
         description = f"{holder.name} ({holder.state.row_count:,} descriptors in its copy"
+        if interval := holder.state.interval:  # The count is of all these keys.
+            description += f" of {interval}"
         if (write_time := holder.state.last_write_time) is not None:
             time = datetime.fromtimestamp(write_time, UTC)
             description += f", latest write {time:%Y-%m-%d %H:%M:%S} UTC"

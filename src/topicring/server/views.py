@@ -84,6 +84,7 @@ def describe_status(peer: Peer, pss_bytes: int | None, mean_fanout: float | None
         revoked=status.is_revoked,
         refused_links=status.refusals,
         may_be_cut_off=peer.may_be_cut_off(),
+        disputed="disputed_range" in status.faults,
         certificate_expires_at=status.certificate_expiries.get("peer"),
         https_certificate_expires_at=status.certificate_expiries.get("https"),
         warnings=list(status.warnings),
