@@ -46,6 +46,10 @@ class Choice(NamedTuple):
     rivals: tuple[Copy, ...] = ()  # An operator has to choose one of them.
     emptied_rivals: tuple[Copy, ...] = ()  # Those whose side has restarted these keys empty.
 
+    def prefers_emptied_copy(self) -> bool:
+        """Whether `copy` was restarted empty, while a rival has the earlier rows."""
+        return self.copy in self.emptied_rivals and len(self.emptied_rivals) < len(self.rivals)
+
     def has_same_rivals(self, other: "Choice") -> bool:
         return (self.rivals, self.emptied_rivals) == (other.rivals, other.emptied_rivals)
 
@@ -81,7 +85,8 @@ def choose_copies(
     """Divide `gaps` into parts with one best copy each. `kept_names` decide between rivals.
 
     A name in the form PEER:START decides only the run of parts with equal rivals that begins at
-    START, as `Interval` prints it. There, it takes the place of all plain names.
+    START, as `Interval` prints it. There, it takes the place of all plain names. Only that form
+    can prefer a copy that was restarted empty, because a plan does not show what that copy lacks.
     """
     intervals = [*(copy.interval for copy in copies), *list_fence_intervals(survey.fences)]
     intervals += (dispute.interval for fence in survey.fences for dispute in fence.disputes)
@@ -98,7 +103,10 @@ def choose_copies(
             if choice.rivals and not choice.has_same_rivals(previous):
                 names = names_by_start.pop(part.start.hex().rstrip("0") or "0", plain_names)
             previous = choice
-            yield _choose_copy(contest, survey, names) if choice.rivals else choice
+            if choice.rivals:
+                choice = _choose_copy(contest, survey, names)
+            is_refused = names is plain_names and choice.prefers_emptied_copy()
+            yield choice._replace(copy=None) if is_refused else choice
     for start, names in names_by_start.items():
         raise InvalidRequestError(
             f"--keep {names[0]}:{start}: no range with several copies starts at {start}; "

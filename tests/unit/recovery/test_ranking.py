@@ -27,6 +27,8 @@ from topicring.replica.handoff.steps import Incoming, Outgoing, SourcePhase, Tar
 
 HANDOFF = SimpleNamespace(interval=HIGH, generation=2, source=SimpleNamespace(generation=1))
 
+HIGH_START = "80" * 47 + "8"  # As `--keep PEER:START` takes it.
+
 
 def choose_copy(holders, fences=(), kept_names=(), groups=()):
     reports = [*(each.member for each in holders), *(group.best for group in groups)]
@@ -84,7 +86,7 @@ def test_rival_side_without_its_newest_copy_still_needs_a_choice(other_copies):
     fences, own = [build_fence(200), build_fence(100)], build_owner_copy("a", 2, 100)
     choice = choose_copy([own, *other_copies], fences)
     assert choice.copy is None and choice.rivals
-    assert choose_copy([own, *other_copies], fences, ["a"]).copy.holder is own
+    assert choose_copy([own, *other_copies], fences, [f"a:{HIGH_START}"]).copy.holder is own
 
 
 def test_rivals_that_made_no_takeover_need_no_choice():
@@ -262,7 +264,7 @@ def test_peer_that_is_listed_for_two_ranges_can_be_kept_for_one():
     replies = build_replies(*(each.member for each in holders))
     survey = Survey(replies, [], [], [build_fence(200), build_fence(100)])
     copies = list(list_copies(holders))
-    low, _, high = choose_copies([KEY_SPACE], copies, survey, ["a", "c:" + "80" * 47 + "8"])
+    low, _, high = choose_copies([KEY_SPACE], copies, survey, ["a", f"c:{HIGH_START}"])
     assert (low.copy.holder.name, high.copy.holder.name) == ("a", "c")
     assert next(choose_copies([HIGH], copies, survey, ["a", "c"])).copy is None
     with pytest.raises(InvalidRequestError, match="no range with several copies starts at 9"):
@@ -277,13 +279,19 @@ def choose_disputed_copy(kept_names, groups=(), is_disputer_present=True):
 
 
 @pytest.mark.parametrize(
-    ("kept_names", "expected_name"), [("", None), ("a", "a"), ("b", "b"), ("ab", None), ("c", None)]
+    ("kept_names", "expected_name"),
+    [([], None), (["a"], "a"), ([f"b:{HIGH_START}"], "b"), (["a", "b"], None), (["c"], None)],
 )
 def test_only_a_peer_of_one_side_decides_a_dispute(kept_names, expected_name):
-    choice = choose_disputed_copy(list(kept_names), [build_live_group("c", 4, LOW)])
+    choice = choose_disputed_copy(kept_names, [build_live_group("c", 4, LOW)])
     assert (choice.copy and choice.copy.holder.name) == expected_name
     assert [copy.holder.name for copy in choice.rivals] == ["b", "a"]
     assert [copy.holder.name for copy in choice.emptied_rivals] == ["b"]
+
+
+def test_side_that_restarted_a_range_empty_is_kept_only_by_naming_that_range():
+    assert choose_disputed_copy(["b"]).copy is None
+    assert choose_disputed_copy([f"b:{HIGH_START}"]).copy.holder.name == "b"
 
 
 def test_dispute_of_an_unreachable_group_still_needs_a_choice():
@@ -293,7 +301,7 @@ def test_dispute_of_an_unreachable_group_still_needs_a_choice():
 
 @pytest.mark.parametrize("kept_name", ["a", "b"])
 def test_restoration_of_a_choice_never_includes_the_rejected_copy(kept_name):
-    choice = choose_disputed_copy([kept_name])
+    choice = choose_disputed_copy([f"{kept_name}:{HIGH_START}"])
     restoration = _build_restoration(choice)
     redundant_names = [
         copy.holder.name
