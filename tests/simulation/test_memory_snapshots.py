@@ -14,6 +14,7 @@ from topicring.raft.core import clocks, group_clock
 from topicring.raft.driver import driver
 
 SNAPSHOT_AGE = 20.0
+BARELY_DETECTABLE_AGE = 15.5  # Over MAX_TIME_GAP also on a clock that is 1% slow.
 HOUR = 3600.0
 STALE_READ = "ViolationError: .*has stale or unwritten value"
 
@@ -95,6 +96,12 @@ def test_restored_voter_forms_no_quorum_with_lagging_voters(
 
 
 @pytest.mark.parametrize("clock_mode", CLOCK_MODES)
+@pytest.mark.parametrize("restored_index", [0, 1], ids=["leader", "follower"])
+def test_snapshot_just_over_15_s_old_is_detected(restored_index, clock_mode):
+    run_restore_of_one_voter(restored_index, clock_mode, age=BARELY_DETECTABLE_AGE)
+
+
+@pytest.mark.parametrize("clock_mode", CLOCK_MODES)
 def test_restored_voter_gives_a_stale_answer_if_no_time_gap_expires_its_id(clock_mode):
     with contextlib.ExitStack() as patches:
         for module in (group_clock, clocks, driver):
@@ -140,18 +147,19 @@ def test_voters_that_no_witness_contradicts_continue_from_their_snapshots(
         run_script(script, [5, 5], request_rate=0.001)
 
 
+@pytest.mark.parametrize("duration", [BARELY_DETECTABLE_AGE, 16.5, SNAPSHOT_AGE])
 @pytest.mark.parametrize(
     ("voter_count", "paused_count", "expired_count"), [(5, 1, 1), (5, 4, 4), (3, 2, 2), (5, 5, 0)]
 )
 def test_long_pause_changes_each_id_at_most_once_and_needs_no_operator(
-    voter_count, paused_count, expired_count
+    voter_count, paused_count, expired_count, duration
 ):
     async def script(controller):
         voters, key = get_first_group(controller)
         paused, old_ids = voters[:paused_count], get_member_ids(voters)
         for node in paused:
             node.process.pause()
-        await asyncio.sleep(SNAPSHOT_AGE)
+        await asyncio.sleep(duration)
         for node in paused:
             node.process.resume()
         await asyncio.sleep(1)

@@ -40,6 +40,8 @@ from topicring.runtime.tasks import Signal, TaskSet
 
 _TIMER_RESOLUTION = 0.001  # uvloop rounds delays to this, also downward.
 _MIN_STALL = 0.05
+# Well below MAX_TIME_GAP, so that only a stall separates two events by that much.
+_MAX_TIMER_DELAY = 5.0
 _BURST_WINDOW = 0.001
 _MAINTENANCE_INTERVAL = 30.0
 # A follower keeps at most this many applied bytes for members that it may come to lead.
@@ -126,7 +128,7 @@ class Driver:
         self.on_stall: Callable[[float, float], None] = lambda *_: None
         self._armed_suspend_time = runtime.get_suspend_time()
         self._wall_offset = runtime.get_wall_time() - now
-        self._stall_end = -math.inf
+        self._last_event_time = math.inf  # Loading the replica is no stall.
         # While it runs, this member acts on nothing, and keeps the envelopes that arrive.
         self._id_check: IdCheck | None = None
         self._held_envelopes: list[tuple[Envelope, PeerInfo]] = []
@@ -231,9 +233,10 @@ class Driver:
         """Return whether this member may act. Call it first: any event may follow a resume."""
         wall_offset = self._runtime.get_wall_time() - now
         step, self._wall_offset = wall_offset - self._wall_offset, wall_offset
-        if now - self._timer_deadline > MAX_TIME_GAP and now - self._stall_end > MAX_TIME_GAP:
-            self._stall_end = now
-            self._begin_id_check(f"it did not run for {now - self._timer_deadline:.0f} s", True)
+        # A snapshot can be as old as the last event, seconds before the timer's deadline.
+        gap, self._last_event_time = now - self._last_event_time, now
+        if gap > MAX_TIME_GAP:
+            self._begin_id_check(f"it did not run for {gap:.0f} s", True)
         elif abs(step) > MAX_TIME_GAP:
             is_stall = self._id_check is not None and self._id_check.is_stall
             self._begin_id_check(f"its wall clock was stepped by {step:+.0f} s", is_stall)
@@ -400,7 +403,7 @@ class Driver:
 
     def _arm_timer(self, now: float) -> None:
         """Postpone the timer only if it would otherwise fire before the next heartbeat arrives."""
-        deadline = self._node.get_deadline(now)
+        deadline = min(self._node.get_deadline(now), now + _MAX_TIMER_DELAY)
         if self._timer is not None:
             is_imminent = self._timer_deadline < now + self._local.heartbeat_interval
             if deadline == self._timer_deadline or (
