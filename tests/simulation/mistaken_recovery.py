@@ -29,6 +29,9 @@ async def run_mistaken_recovery(exchange, workload):
     await exchange.wait_until_converged()
     exchange.counters[f"fault.{MISTAKEN_RECOVERY}"] += 1
     group_id = rng.choice(list(exchange.nodes.values())).stored_identity.group_id
+    while _count_spare_voters(exchange, group_id) < 1:
+        exchange.add_node()
+        await exchange.wait_until_converged()
     interval = exchange.monitor.groups[group_id].state.interval
     cut_off = _choose_cut_off_nodes(exchange, rng, group_id)
     serving = [node for node in exchange.nodes.values() if node not in cut_off]
@@ -65,14 +68,24 @@ async def run_mistaken_recovery(exchange, workload):
         await wait_for_free_reserves(exchange)
 
 
+def _get_slot_names(exchange, group_id):
+    log = exchange.get_group_nodes(group_id)[0].replica.log
+    return {member.peer.name for member in log.configuration.get_slots()}
+
+
+def _count_spare_voters(exchange, group_id):
+    """Count the live voters beyond a majority. A destroyed one keeps its slot until replaced."""
+    names = _get_slot_names(exchange, group_id)
+    return len(names.intersection(exchange.nodes)) - (len(names) // 2 + 1)
+
+
 def _choose_cut_off_nodes(exchange, rng, group_id):
-    """Return any peers, but at most a minority of the voters of `group_id`."""
-    nodes = exchange.get_group_nodes(group_id)
-    voter_names = {m.peer.name for m in nodes[0].replica.log.configuration.get_slots()}
-    voters = [node for node in nodes if node.name in voter_names]
+    """Return any peers without which `group_id` still has a majority."""
+    voter_names = _get_slot_names(exchange, group_id)
+    voters = [node for node in exchange.get_group_nodes(group_id) if node.name in voter_names]
     others = [node for node in exchange.nodes.values() if node not in voters]
     fraction = rng.choice((0.0, 0.3, 0.7, 1.0))
-    cut_off = rng.sample(voters, rng.randint(0, (len(voter_names) - 1) // 2))
+    cut_off = rng.sample(voters, rng.randint(0, _count_spare_voters(exchange, group_id)))
     cut_off += (node for node in others if rng.random() < fraction)
     rng.shuffle(cut_off)
     return cut_off or voters[:1]

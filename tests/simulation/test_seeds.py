@@ -13,7 +13,7 @@ import pytest
 from tests.simulation.faults import DEFAULT_FAULTS
 from tests.simulation.mistaken_recovery import MISTAKEN_RECOVERY
 from tests.simulation.rollbacks import ROLLBACK_FAULTS
-from tests.simulation.run import run_scenario
+from tests.simulation.run import apply_load, run_scenario, start_ring
 from tests.simulation.scenario import generate_scenario
 from topicring.transport.calls import Call
 
@@ -69,6 +69,19 @@ def test_rollbacks_beyond_the_fault_model_lose_nothing(name):
 def test_kept_side_of_a_mistaken_recovery_loses_nothing(seed):
     scenario = generate_scenario(seed, faults=(), recovery_fault=MISTAKEN_RECOVERY, duration=10.0)
     assert run_scenario(scenario).counters["recoveries"] == 2
+
+
+def test_mistaken_recovery_leaves_a_serving_majority_beside_destroyed_voters():
+    async def run_script(exchange):
+        await start_ring(exchange)
+        async with apply_load(exchange):
+            await exchange.wait_until_converged()
+            for node in list(exchange.nodes.values())[-2:]:
+                node.decommission()
+
+    options = {"peer_count": 5, "initial_row_count": 30, "request_rate": 3.0}
+    scenario = generate_scenario(0, faults=(), recovery_fault=MISTAKEN_RECOVERY, **options)
+    assert run_scenario(scenario, script=run_script).counters["recoveries"] == 2
 
 
 def get_replay_digest(hash_seed, *options):
