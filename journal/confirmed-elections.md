@@ -65,5 +65,25 @@ slow source might not. The first fix required the leader's last *committed* conf
 a restarted leader applies nothing before its first commit, and that commit needed the peer that was waiting for the snapshot. No scripted test had shown it.
 The snapshot now needs only the leader's *applied* configuration.
 
-That leaves a gap, which the models do not cover. A leader that has just restarted may send an old snapshot. If its receiver loses power before the next append, and is then confirmed
-together with a voter that was replaced long ago while all others are out of reach, they can elect an old log. It ends like any stale fork.
+That left a gap, which the models do not cover: a restarted leader has applied only its last checkpoint, so it may send a snapshot from before the receiver's admission.
+A scripted simulator run showed that it was real. Two peers that were confirmed truthfully became ready with 200 of 210 acknowledged rows. It took 5 faults:
+
+1. A voter goes down and is replaced, and later returns with its intact disk.
+2. A second voter loses its disk.
+3. The leader restarts while that peer is empty, with a checkpoint from before the replacement.
+4. That peer loses power between the snapshot and the next append.
+5. Both peers are out of reach of all others when the operator runs `recover`.
+
+A copy now stores the last term that it entered while empty (`HardState.empty_term`), and counts as disproved until its log reaches that term. The field is synced with the term, so it needs
+no write of its own. No transfer or commit waits for it, so the deadlock cannot return. The price is that such a copy counts as empty for one more append, and a group that depends on it then needs a grant.
+A copy that release 0.5.0 began has no such term, and is trusted as before.
+
+| Rejected | Why |
+|---|---|
+| The source waits for its first commit, unless the receiver has a slot. | The receiver in the run above has one. |
+| The copy's configuration must list its id. | After a reboot the id is new, and the log does not say whether a listed id came before or after the lost disk. |
+| The copy needs an entry after its snapshot. | The first appends may be as old as the snapshot. |
+| Raising `lost_position` | It is in the watermark, which the power loss erases. |
+
+The tests are `test_new_copy_of_an_old_snapshot_is_not_confirmed_with_a_replaced_voter` in the simulator, and `test_confirmation_does_not_cover_a_new_copy_of_an_old_snapshot` in the core.
+The Spin models still have no snapshots.

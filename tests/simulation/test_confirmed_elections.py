@@ -206,6 +206,34 @@ def test_elector_that_is_still_copying_gets_a_snapshot_before_the_first_commit(h
         await harness.check_nothing_is_lost()
 
 
+def test_new_copy_of_an_old_snapshot_is_not_confirmed_with_a_replaced_voter(harness):
+    """A restarted leader has applied only its checkpoint, which lists the 3 founders."""
+
+    @harness.run_test
+    async def run_steps():
+        [[founder, copying, replaced]] = await harness.start_groups(1, founder_count=3)
+        replaced.decommission()
+        others = [founder, *harness.add_nodes(3)]
+        await harness.wait_until_settled()
+        await harness.register_rows(10)
+        copying.kill()
+        copying.drive.wipe()
+        copying.start()
+        await harness.wait_until(lambda: copying.stored_identity, 0.0001)
+        reboot_nodes([copying, *others])
+        await harness.wait_until(lambda: copying.drive.image.replica.snapshot.point.index, 0.0001)
+        assert copying.drive.image.replica.snapshot.point.configuration.index == 1
+        partition = Partition(frozenset({copying.name, replaced.name}))
+        harness.exchange.fabric.add_partition(partition)
+        reboot_nodes([copying])
+        harness.restore_nodes([replaced])
+        await asyncio.sleep(OUTAGE_DURATION)
+        assert await confirm_election(replaced) is None
+        assert await confirm_election(copying) is None
+        harness.exchange.fabric.remove_partition(partition)
+        await harness.check_nothing_is_lost()
+
+
 def test_majority_that_knows_its_fence_gets_no_election(harness):
     @harness.run_test
     async def run_steps():

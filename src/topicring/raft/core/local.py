@@ -66,6 +66,7 @@ class LocalState:
         self.term = hard_state.term
         self.vote = hard_state.vote
         self.acknowledged_index = hard_state.acknowledged_index
+        self.empty_term = hard_state.empty_term
         self.led_term = self.term if self.vote == member_id else 0  # The last that it may have led.
         self.synced_hard_state = hard_state
 
@@ -96,7 +97,12 @@ class LocalState:
 
     @property
     def hard_state(self) -> HardState:
-        return HardState(self.term, self.vote, acknowledged_index=self.acknowledged_index)
+        return HardState(
+            self.term,
+            self.vote,
+            acknowledged_index=self.acknowledged_index,
+            empty_term=self.empty_term,
+        )
 
     @property
     def is_hard_state_synced(self) -> bool:
@@ -139,7 +145,7 @@ class LocalState:
         return index
 
     def get_disk_trust(self, now: float) -> DiskTrust:
-        if rules.is_disk_disproved(self.log.last_position, self.lost_position):
+        if rules.is_disk_disproved(self.log.last_position, self.lost_position, self.empty_term):
             return DiskTrust.DISPROVED
         if now < self.disk_confirmed_at + CONFIRMATION_LIFETIME:
             return DiskTrust.CONFIRMED

@@ -335,6 +335,8 @@ class Node:
         self._step_down(now)
         self.local.term = term
         self.local.vote = None
+        if not self.local.log.last_index:
+            self.local.empty_term = term  # It is synced with the term, before any snapshot.
         self.local.lease.cancel_requests()
         self.follower = Follower(self.local)
         self._unsynced_vote = None

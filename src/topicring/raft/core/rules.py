@@ -179,12 +179,13 @@ def get_standing_trust(origin: IdOrigin, trusts_disk: bool) -> DiskTrust:
     return DiskTrust.UNCONFIRMED if is_start else DiskTrust.CONTINUED
 
 
-def is_disk_disproved(position: Position, lost_position: Position) -> bool:
-    """Return whether the copy is empty, or has not grown since a watermark showed it to be old.
+def is_disk_disproved(position: Position, lost_position: Position, empty_term: int) -> bool:
+    """Return whether the copy is incomplete, or has not grown since a watermark showed it as old.
 
-    Even with every entry, an old copy may have forgotten a vote.
+    Even with every entry, an old copy may have forgotten a vote. A new copy's snapshot may be a
+    restarted leader's old checkpoint, but an entry of `empty_term` follows all earlier commits.
     """
-    return position <= lost_position
+    return position <= max(lost_position, (empty_term, 0))
 
 
 def has_all_electors(configuration: Configuration, names: Container[str]) -> bool:

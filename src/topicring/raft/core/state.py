@@ -23,7 +23,7 @@ class IdOrigin(enum.IntEnum):
 class DiskTrust(enum.IntEnum):
     """How far a copy can stand in for its peer's earlier id. A higher value includes the lower."""
 
-    DISPROVED = 0  # There is no copy, or a watermark has shown that it is an old one.
+    DISPROVED = 0  # There is no copy, or it is known to be old or incomplete.
     UNCONFIRMED = 1  # It may be a restored or cloned directory.
     CONTINUED = 2  # It is the directory of that id, unless the memory was restored with it.
     CONFIRMED = 3  # An operator states that it was neither restored nor cloned.
@@ -160,6 +160,7 @@ class HardState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     vote: MemberId | None = None
     was_recovering: bool = False  # Only release 0.3.0 sets it: the disk may be an old copy.
     acknowledged_index: int = 0  # A lower bound. A change of it alone needs no write.
+    empty_term: int = 0  # The last term that this copy entered with an empty log.
 
 
 class SnapshotPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -11,6 +11,8 @@ import math
 from collections.abc import Callable
 from typing import Any
 
+from msgspec.structs import replace
+
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import MemberId, PeerInfo
 from topicring.model.versions import PROTOCOL_VERSION_6
@@ -21,7 +23,7 @@ from topicring.raft.core.local import LocalState
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Append, Message, ShortAppend
 from topicring.raft.core.node import Node
-from topicring.raft.core.state import DiskTrust, HardState
+from topicring.raft.core.state import DiskTrust
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.applier import Applier
 from topicring.raft.driver.id_check import IdCheck
@@ -211,7 +213,7 @@ class Driver:
         indices = range(self._applier.applied_index + 1, self._log.last_index + 1)
         return StoredReplica(
             self.identity,
-            HardState(self._local.term, acknowledged_index=self._local.acknowledged_index),
+            replace(self._local.hard_state, vote=None),
             self._applier.capture_snapshot(),
             list(map(self._log.get_entry, indices)),
         )

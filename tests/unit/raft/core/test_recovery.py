@@ -154,6 +154,46 @@ def test_confirmation_does_not_cover_a_disk_that_its_watermark_shows_to_be_old()
     assert not group.run_for(30, lambda: has_leader(group))
 
 
+@pytest.mark.parametrize("has_later_entries", [False, True])
+def test_confirmation_does_not_cover_a_new_copy_of_an_old_snapshot(has_later_entries):
+    """Voter 3 was replaced before a write that voter 2 then lost with its disk."""
+    group = Group(3, 1).start()
+    write_without(group)
+    group[3].crash()
+    replace_voter(group[1], 3, 4)
+    group.run_for(5)
+    group.commit_write()
+    group[2].lose_copy()
+    group.repair_members()
+    group.run_for(5)
+    group[4].crash()
+    group[1].start()  # Its commit index falls to that of its snapshot.
+    group[4].start()
+    group[2].start_empty(group[1].log.configuration)
+    group.intercept_messages(lambda sender, *_: sender == 4 and has_leader(group))
+    group.run_until(lambda: group[2].images[-1].base.index)
+    image = group[2].images[-1]
+    assert image.base.index == 1
+    group.isolate_members(2, 3)
+    entries = group[3].images[-1].entries if has_later_entries else ()
+    group[2].restart_with_image(image._replace(entries=entries))
+    reboot_members(group, 3)
+    confirm_disks(group, 2, 3)
+    assert not group.run_for(30, lambda: group[2].node.leader or group[3].node.leader)
+
+
+def test_new_copy_is_confirmed_once_it_has_caught_up():
+    group = Group(3).start()
+    write_without(group)
+    group[2].lose_copy()
+    group.run_until_repaired()
+    group.commit_write()
+    group[1].crash()
+    reboot_members(group, 2, 3)
+    confirm_disks(group, 2, 3)
+    group.run_until(lambda: group.leader)
+
+
 def test_confirmation_expires():
     group = Group(3).start()
     write_without(group)
