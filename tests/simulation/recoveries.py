@@ -8,6 +8,7 @@ import logging
 
 from tests.simulation.network import Partition
 from tests.simulation.recovery_operator import recover_ranges
+from tests.simulation.resources import wait_for_free_reserves
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +43,12 @@ async def run_recovery_fault(exchange, workload):
     await asyncio.sleep(5)
     await workload.stop()
     await exchange.wait_until_converged()
+    if name == "rival_recoveries" and exchange.scenario.has_resource_limits:
+        # After `--keep`, copies stay in quarantine until the operators move them elsewhere. The
+        # disk limits have no room for them.
+        for node in exchange.nodes.values():
+            node.drive.update_image(quarantined=())
+        await wait_for_free_reserves(exchange)
 
 
 async def _recover_once(exchange, rng, survivors):

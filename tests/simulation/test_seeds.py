@@ -84,6 +84,12 @@ def test_mistaken_recovery_leaves_a_serving_majority_beside_destroyed_voters():
     assert run_scenario(scenario, script=run_script).counters["recoveries"] == 2
 
 
+def test_small_disks_take_writes_after_rival_recoveries():
+    scenario = generate_scenario(810445)
+    assert scenario.has_resource_limits
+    assert run_scenario(scenario).counters["fault.rival_recoveries"] == 1
+
+
 def get_replay_digest(hash_seed, *options):
     arguments = ["--seeds", "5", "--peers", "11", "--duration", "20", "--rows", "100", *options]
     result = subprocess.run(
