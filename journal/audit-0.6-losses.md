@@ -43,6 +43,10 @@ and 14 of 50 counts that were off by 1. Falsified write outcomes gave violations
 | `dce63c2c` | 5 | Leases | 14 | | 20,955 | 0 | 9 s |
 | `2d39b7d4` | 15 | Quorum | 14 | 7 | 23,676 | 0 | 13 s |
 | `2d39b7d4` | 15 | Leases | 14 | 5 | 25,868 | 0 | 12 s |
+| `a320fbf8` | 5 | Quorum | 14 | | 18,543 | 0 | 5 s |
+| `a320fbf8` | 3 | Quorum | 7: three pauses, a step, old and empty disks, a reboot of all | | 12,540 | 0 | 17 s |
+
+`a320fbf8` was the last change of the source when the audit ended.
 
 The [fault campaign](../tests/faults/README.md#the-fault-campaign) ran once in each form, with 21 peers and all 15 kinds of fault.
 
@@ -50,6 +54,7 @@ The [fault campaign](../tests/faults/README.md#the-fault-campaign) ran once in e
 |---|---|---|---|---|---|---|
 | `dce63c2c` | Leases | 6101 | 36,291 | 12,285 | 17,771 | 0 |
 | `2d39b7d4` | Quorum reads | 6102 | 38,331 | 9,300 | 12,597 | 0 |
+| `a320fbf8` | Upgrade from 0.5.0 | 6103 | 52,222 | 12,650 | 19,170 | 0 |
 
 ## The finding: stalls of 15 to 18 s went unnoticed
 
