@@ -175,11 +175,12 @@ class FenceSet:
         self.fences = sorted(merged.values(), key=lambda fence: -fence.generation)
         sides = find_sides(self.fences)
         self._rival_fences = [f for f in self.fences if any(f in side for side in sides)]
-        self._open_disputes = find_open_disputes(self.fences)
         self._active_fences = []
         for fence in self.fences:
             if not any(active.overrides(fence) for active in self._active_fences):
                 self._active_fences.append(fence)
+        # A void fence takes no keys, so its disputes end with it.
+        self._open_disputes = find_open_disputes(self._active_fences)
         self._gossip.range_map.exclude_records(
             lambda record: self.covers(record.group_id, record.generation, record.interval)
         )
