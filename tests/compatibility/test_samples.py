@@ -48,7 +48,11 @@ async def start_peer(sample):
     disk = SqliteDisk(sample / "data", sample / "new-watermark")
     await claim_data_directory(disk, sample / "data", credentials)
     local, timing = write_sample.MEMBER.peer, Timing(recovery_delay=0.0)
-    peer = Peer(SystemRuntime(), network, disk, credentials.manifest, local, (), timing)
+    # Without a watermark it has rebooted, and a group this small then needs a confirmation. A
+    # directory of 0.3.0, whose sample has that release's watermark, must start without one.
+    is_rebooted = not (sample / "watermark").exists()
+    arguments = SystemRuntime(), network, disk, credentials.manifest, local, (), timing
+    peer = Peer(*arguments, trusts_disk=is_rebooted)
     verifier = credentials.create_token_verifier()
     RevocationEnforcer(verifier, peer.endpoint, peer.gossip)
     await peer.start()

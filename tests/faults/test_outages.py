@@ -57,7 +57,8 @@ async def test_containers_with_one_data_directory_path_keep_their_ids(start_exch
             for name in names:
                 program = build_container(exchange.get_data_directory(name), *TOPICRING)
                 options = "--data-dir", mount_point, "--runtime-dir", runtime_directory
-                exchange.spawn_peer(name, *options, program=program)
+                # The first start counts as a reboot, which a group of 3 must have confirmed.
+                exchange.spawn_peer(name, *options, "--trust-disk", program=program)
             await exchange.wait_until_healthy()
             await exchange.load_vectors([exchange.workload.create_vector() for _ in range(20)])
             return [read_log(exchange, name).count("new member id") for name in names]
