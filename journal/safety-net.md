@@ -74,3 +74,16 @@ The price: while the disk is too full for the checkpoint, the log is not verifie
 | A request's age includes every pause | The loop's clock and the kernel's age of a connection both stop during a suspend. A write that may have arrived before one is now aged by its duration. Tested with a stepped clock, not a real suspend. |
 | A niced thread yields to the host's event loops | It does so only within its scheduling group. No process can change that from inside a container, so only the docstring changed. |
 | pyarrow's private attributes are stable from version 20 | CI repeats the Parquet tests on the lowest supported version. |
+
+## The cost of these changes and of the fixes of the losses
+
+`topicring bench` with 100 peers, 1,250,000 rows and peak load, in 3 alternating runs on an idle 32-core machine. The figures are medians, with ranges. No checked answer was wrong.
+
+| | 0.5.0 | Commit dce63c2c |
+|---|---|---|
+| Query p99, ms | 5.95 (5.86 to 6.50) | 5.95 (5.89 to 6.11) |
+| Write p99, ms | 11.1 (10.9 to 11.8) | 11.2 (10.9 to 11.5) |
+| Load, thousand rows a second | 111 (108 to 145) | 122 (112 to 133) |
+| The same, with rebalancing | 71 (68 to 77) | 61 (56 to 73) |
+
+The ring took 11 and 12 s to settle in two of the later runs, against at most 7.6 s. The cause was not examined.

@@ -146,3 +146,33 @@ The four tests of `test_outages.py` fail on 0.3.0; for containers, after adaptin
 - A ring counted as converged while a peer still shed load after a slow period.
 - Once calls took relays, the scripts' `open_link` opened none. A read that a script expected to fail could then fail
   for lack of a path. Running each script under other seeds showed this, because the mutations stopped being detected.
+
+## After the rules for grants, disputes and confirmed elections
+
+### Seeds 800001 to 800500, at commit 37e67dd2
+
+To tell a fix from a shifted schedule, each seed was replayed on that commit with only the suspected change applied.
+
+| Seeds | Failure | Cause | Removed by |
+|---|---|---|---|
+| 800044, 800306, 800411, 800423 | A peer was "joining a group" for 600 s. | All had disk limits and a mistaken recovery. After `--keep`, the kept side's quarantined copies never became redundant, so no range fitted the small disks. | 8549ad70 |
+| 800191 | A write failed after convergence. | The same scenario. Three voters were below their reserve, so their range refused registrations. | 8549ad70 |
+| 800063, 800190, 800480 | An `OutcomeUnknownError` was never retrieved. | A fault of the simulator. It cancelled its operator during `recover`, and nobody awaited the peer's task when that timed out after 45 s. | 36b7a4b1 |
+
+Commit 8549ad70 changed both the product and the simulator's disk limits. The change to the product alone makes all five seeds pass. The change to the simulator alone
+also made 800044 and 800191 pass, the only two that were tried. So random runs can miss a return of that bug, which `test_restoration_of_a_choice_never_includes_the_rejected_copy` checks directly.
+
+With 36b7a4b1, the three other seeds end at the same virtual second as before, and pass. In 800063 the group had a leader within 11 s of the confirmation, but `recover` ran on a learner
+that lagged behind, and it waits until its own peer is current. Its message "this peer has no leader" is imprecise there. In the other two, faults continued
+throughout the 45 s; which of them kept the peer waiting was not examined.
+
+### Seeds from 810001, at commit dce63c2c
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 810202 | No member disputed a mistaken recovery. | A fault of the simulator. It cut off 2 of 5 voters while a third slot belonged to a destroyed peer. The other side had no majority and acknowledged nothing, so it was right not to dispute. The fault now leaves a live majority, and first adds a peer if no voter is spare. No check changed. `test_mistaken_recovery_leaves_a_serving_majority_beside_destroyed_voters` failed before that, and the seed now passes. |
+| 810445 | A write failed after convergence. | A fault of the simulator's operator. After rival recoveries and `--keep`, copies stay in quarantine by design, and the disk limits had no room for them. They took the reserve of 3 voters, so the range refused registrations. A split freed the space 1 s before the write, but a report of low space lasts 3 s. The operator now moves those copies elsewhere, and the run then requires every reserve to become free (`test_small_disks_take_writes_after_rival_recoveries`). Only waiting for the reserves, the first attempt, failed in seed 810345, where a copy kept one disk short for good. Nine seeds with rival recoveries and disk limits then passed. |
+
+Both changes were made during the campaign, which ran without them.
+
+Later seeds of that campaign: 811176 is [bug 9.1](bug-9.1-confirmed-election-drops-applied-entries.md). 810671 and 811403 have the message of 810202, and were not diagnosed.
