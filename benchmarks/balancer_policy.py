@@ -13,8 +13,8 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from unittest import mock
 
-from tests.unit.balancing.model_workload import ModelWorkload
-from tests.unit.balancing.ring_model import RingModel
+from tests.support.balancing.model_workload import ModelWorkload
+from tests.support.balancing.ring_model import RingModel
 from topicring.balancing.balancer import Donate, Merge, Shift, Split
 from topicring.balancing.ranges import is_oversized
 

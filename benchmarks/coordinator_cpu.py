@@ -13,7 +13,7 @@ from types import SimpleNamespace
 import click
 import uvloop
 
-from tests.batches import encode_vectors
+from tests.support.batches import encode_vectors
 from topicring.bench.workload import DIMENSIONS, PROFILES, generate_vectors, get_bounds, get_metric
 from topicring.coordinator.coordinator import Coordinator
 from topicring.coordinator.coverage import build_partition
@@ -25,7 +25,7 @@ from topicring.model.batch import build_batch
 from topicring.model.keys import search_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
-from topicring.replica.messages import SearchReply
+from topicring.protocol.replica_messages import SearchReply
 from topicring.runtime.environment import SystemRuntime
 from topicring.runtime.overload import OverloadMonitor
 from topicring.transport.health import PeerHealth

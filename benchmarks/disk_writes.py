@@ -11,9 +11,9 @@ from topicring.bench.workload import format_source, generate_vectors
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
-from topicring.raft.core.state import Configuration, Entry, HardState, SnapshotPoint
-from topicring.raft.storage.disk import Identity, Snapshot
-from topicring.raft.storage.sqlite_disk import SqliteDisk
+from topicring.protocol.raft_state import Configuration, Entry, HardState, SnapshotPoint
+from topicring.storage.disk import Identity, Snapshot
+from topicring.storage.sqlite_disk import SqliteDisk
 
 ROW_COUNT = 125_000
 

@@ -19,9 +19,9 @@ from unittest import mock
 import numpy as np
 
 from benchmarks.distributions import DISTRIBUTIONS
-from tests.batches import encode_vectors
-from tests.unit.balancing import model_workload
-from tests.unit.balancing.ring_model import RingModel
+from tests.support.balancing import model_workload
+from tests.support.balancing.ring_model import RingModel
+from tests.support.batches import encode_vectors
 from topicring.cluster.manifest import build_manifest
 from topicring.coordinator.coverage import Coverage, build_partition
 from topicring.coordinator.prediction import RadiusPredictor
@@ -37,7 +37,7 @@ from topicring.index.landmarks import (
 from topicring.model.grid import build_grid
 from topicring.model.manifest import MAX_SAMPLE_ROWS
 from topicring.oracle.search import find_nearest_rows
-from topicring.replica.landmarks import (
+from topicring.replica.reads.landmarks import (
     CALIBRATION_ROW_COUNT,
     SAMPLE_ROWS_PER_LANDMARK,
     compute_landmark_count,

@@ -18,8 +18,8 @@ from msgspec.structs import replace
 
 from benchmarks.distributions import DISTRIBUTIONS
 from benchmarks.fanout import compute_keys
-from tests.unit.balancing import model_workload
-from tests.unit.balancing.ring_model import RingModel
+from tests.support.balancing import model_workload
+from tests.support.balancing.ring_model import RingModel
 from topicring.cluster.manifest import build_manifest
 from topicring.coordinator.coverage import build_partition
 from topicring.curve.geometry import Geometry

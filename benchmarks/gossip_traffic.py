@@ -9,8 +9,8 @@ import sys
 
 from msgspec.structs import replace
 
-from tests.simulation.scheduler import Scheduler
-from tests.unit.gossip.gossip_ring import GossipRing
+from tests.support.gossip_ring import GossipRing
+from tests.support.simulation.scheduler import Scheduler
 from topicring.model.ring import generate_id
 
 # A peer that is replaced causes an admission, a promotion and a removal at most.

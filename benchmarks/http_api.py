@@ -15,12 +15,12 @@ from types import SimpleNamespace
 import numpy as np
 import uvloop
 
-from tests.unit.http.fake_peer import FakePeer
+from tests.support.fake_peer import FakePeer
 from topicring import Client
 from topicring.coordinator.search import QueryAnswer
 from topicring.model.descriptor import encode_payload
 from topicring.model.manifest import Manifest
-from topicring.replica.messages import RowOutcome
+from topicring.protocol.replica_messages import RowOutcome
 from topicring.server.http.server import HttpServer
 from topicring.trust.tokens import Claims
 

@@ -22,11 +22,11 @@ from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.request_id import generate_request_id
-from topicring.raft.core.state import Entry
-from topicring.replica.commands import encode_command
-from topicring.replica.history import SOFT_REQUEST_LIMIT
-from topicring.replica.machine import RangeMachine
-from topicring.replica.messages import Deletion, Registration
+from topicring.protocol.commands import encode_command
+from topicring.protocol.raft_state import Entry
+from topicring.protocol.replica_messages import Deletion, Registration
+from topicring.replica.state.history import SOFT_REQUEST_LIMIT
+from topicring.replica.state.machine import RangeMachine
 
 MANIFEST = Manifest(exchange_id="benchmark")
 PROCESS_COUNT = 32

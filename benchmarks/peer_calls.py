@@ -10,9 +10,9 @@ import uvloop
 
 from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo
+from topicring.protocol.method import Method
 from topicring.runtime.environment import SystemRuntime
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import Method
 from topicring.transport.tls import TlsNetwork
 from topicring.trust.authority import Authority
 

@@ -16,7 +16,7 @@ import click
 import numpy as np
 import psutil
 
-from tests.batches import encode_vectors
+from tests.support.batches import encode_vectors
 from topicring.bench.workload import (
     DIMENSIONS,
     PROFILES,

@@ -1,4 +1,4 @@
-/* What a group of 3 voters lets a read return: raft/core/leader.py, replica/reads.py.
+/* What a group of 3 voters lets a read return: raft/core/leader.py, replica/reads/freshness.py.
  *
  * The log is the current leader's, and each disk holds a prefix of it. Any voter may stop syncing,
  * the leader too. A control entry is a term's first, a configuration, or a command that is not

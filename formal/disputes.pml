@@ -1,4 +1,4 @@
-/* A fence never silently empties a serving group: membership/dispute.py and `FenceSet`.
+/* A fence never silently empties a serving group: fencing/dispute.py and `FenceSet`.
  *
  * Peers below MEMBERS are the old group, and the last peer owns its keys after a recovery. That
  * peer runs up to two recoveries, whose surveys reach no member or only member 0. The administrator

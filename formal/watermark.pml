@@ -1,4 +1,4 @@
-/* When a process may keep its member id: raft/driver/startup.py, raft/storage/watermark.py.
+/* When a process may keep its member id: raft/driver/startup.py, storage/watermark.py.
  *
  * Properties: an id never runs twice at once, and never runs behind a state that it has reported.
  * disks.pml assumes both.

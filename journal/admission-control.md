@@ -271,4 +271,4 @@ comes from a copy of the test that checks the status, and restarts its 10 peers 
 Eight duplicates got 429 too, all with "this peer sheds load". None of the 26 followed a run's first restart, as the original
 failure did. The wrong guesses were a deletion that was applied again, and the `unavailable` of an isolated peer, which needs
 8 unanswered ranges. Shedding is unchanged, because it occurred only with 30 peers on 2 cores. The test now repeats a request
-after 429, and fails on any other error. A [later run](bug-7.4-listing-after-restart.md) reproduced the 429 after a first restart.
+after 429, and fails on any other error. A [later run](bugs/bug-7.4-listing-after-restart.md) reproduced the 429 after a first restart.

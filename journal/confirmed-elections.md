@@ -4,9 +4,9 @@
 
 Release 0.5.0 had one recovery election, in which every peer with a slot votes. It was wrong in both directions.
 
-- **Too bold with 3 slots ([1.3](bug-1.3-old-disks-form-second-group.md)).** Two restored disks are a majority that may since have replaced the third voter. After a reboot
+- **Too bold with 3 slots ([1.3](bugs/bug-1.3-old-disks-form-second-group.md)).** Two restored disks are a majority that may since have replaced the third voter. After a reboot
   they look exactly like a power cut, so they formed a second group and answered from old data. The first state of a ring needed only one disk.
-- **Too timid with a voter missing ([5.27](bug-5.27-waits-after-power-cuts-and-fast-clocks.md)).** Four intact voters of five waited for the fifth. The only remedy was a fence,
+- **Too timid with a voter missing ([5.27](bugs/bug-5.27-waits-after-power-cuts-and-fast-clocks.md)).** Four intact voters of five waited for the fifth. The only remedy was a fence,
   which took 23 to 24 s and is the one operation that can destroy a healthy range.
 
 Both lack the same fact, which no peer can know: whether a disk was restored. So an operator now supplies it.
@@ -31,7 +31,7 @@ A group of 4 or 5 loses no slot when a voter fails, only when one leaves. So a r
 
 ### The returning majority
 
-After an outage of the whole ring, the [fence check](bug-1.11-returning-majority.md) waits for the missing voter too, which may have recovered the range meanwhile.
+After an outage of the whole ring, the [fence check](bugs/bug-1.11-returning-majority.md) waits for the missing voter too, which may have recovered the range meanwhile.
 `recover` asks about that, and ends the check. `--trust-disk` says nothing about it, but without ending the check it would not help a ring of 5 after a power cut, its main use.
 So it ends the check only for a group that owns all keys. With other ranges, a majority that reaches none of them is more likely cut off than alone.
 The price: trusted peers that were given up, and return out of reach, answer from old data until their first contact.

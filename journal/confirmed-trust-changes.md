@@ -3,7 +3,7 @@
 ## Problem
 
 After a restore, `revoke --via` a host that had returned with the replaced ring's data succeeded, and the ring in use still accepted the
-token ([8.141](bug-8.141-revocation-via-replaced-ring.md)). Only the directory that had run `bootstrap` knew the replaced ring's id.
+token ([8.141](bugs/bug-8.141-revocation-via-replaced-ring.md)). Only the directory that had run `bootstrap` knew the replaced ring's id.
 
 ## Options
 
@@ -28,6 +28,6 @@ An unconfirmed session does not overwrite `ring.json`, which may name the newer 
 ## Limits
 
 A replaced ring whose majority returns has a leader, and confirms its peers until its first contact with the new ring
-([8.171](bug-8.171-empty-peer-joins-replaced-ring.md)). `--unconfirmed` is needed when the ring in use has no leader, and the refusal says so.
+([8.171](bugs/bug-8.171-empty-peer-joins-replaced-ring.md)). `--unconfirmed` is needed when the ring in use has no leader, and the refusal says so.
 
 Tests: `tests/integration/test_incomplete_trust_changes.py`, and `test_commands_refuse_a_peer_of_the_replaced_ring`.

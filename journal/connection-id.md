@@ -3,7 +3,7 @@
 ## Problem
 
 A refusal covers one copy of a request. Release 0.5.0 took a request for the only copy if `Connection` arrived intact and neither side
-saw a proxy's header. A proxy that resent a write and changed no header defeated that ([8.70](bug-8.70-forwarded-connection-header.md)).
+saw a proxy's header. A proxy that resent a write and changed no header defeated that ([8.70](bugs/bug-8.70-forwarded-connection-header.md)).
 That entry argued that both runs exchange the same bytes. They do, but not on the same connection.
 
 ## Options

@@ -2,7 +2,7 @@
 
 ## The problem
 
-An export is a listing in id order, so it can miss both versions of a source that is updated meanwhile ([8.4](bug-8.4-export-during-update.md)). Release 0.5.0 listed at least twice and compared
+An export is a listing in id order, so it can miss both versions of a source that is updated meanwhile ([8.4](bugs/bug-8.4-export-during-update.md)). Release 0.5.0 listed at least twice and compared
 counts. That was a guess: a steady import masked a hidden source, and the export exited with 0. The file also said nothing about itself, so another model's exchange imported it,
 one dead range prevented any backup, and no command could safely undo a bad `sync`.
 

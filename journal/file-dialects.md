@@ -4,8 +4,8 @@
 
 Release 0.5.0 inferred a file's dialect from all its rows: which cells were quoted, whether every backslash was a valid escape,
 whether a hashtag looked quoted. Each fix added a rule, and each rule left a pair of writers with the same bytes and other values
-([8.34](bug-8.34-dump-loses-quotation-marks.md), [8.207](bug-8.207-readr-doubled-quotation-marks.md),
-[3.8](bug-3.8-old-csv-backup.md), [8.193](bug-8.193-mysql-escaped-line-break.md)). A new row could also change how an old one was
+([8.34](bugs/bug-8.34-dump-loses-quotation-marks.md), [8.207](bugs/bug-8.207-readr-doubled-quotation-marks.md),
+[3.8](bugs/bug-3.8-old-csv-backup.md), [8.193](bugs/bug-8.193-mysql-escaped-line-break.md)). A new row could also change how an old one was
 read. The rules took 351 lines in `dialect.py` and `quoting.py`. The earlier entries rejected a refusal because it stops files that 0.4.0 read.
 
 ## The decision
@@ -21,8 +21,8 @@ so a user who does not know the writer can choose by the value.
 | Marks in a vector or an ignored column | Accept | A quoted number has one valid reading. A wrong split changes the cell count or joins two vectors, and both are refused. |
 | A leading apostrophe in an ordinary CSV | Text. Refused only where 0.5.0 documented it as an escape: before a source that an export escapes, a null marker or an error value. | Always text would make a nightly `sync` replace the source `Total` by `'Total`. Always refusing would stop the title `'#MeToo' tweets`. |
 | `NULL`, `NaN` and `--na` | Kept. They depend only on the header and the cell's own row. | Strict RFC 4180 would publish `NULL` over real titles, which was an earlier bug. |
-| An export without marks | Refused until `--dialect`, in JSON Lines too | It may be cut ([3.4](bug-3.4-truncated-backup.md)), and the exports of 0.3.0 and 0.4.0 look alike. |
-| A dialect that contradicts a marked export, or a writer's dialect for JSON Lines | Refused | Ignoring it would suggest that `--dialect postgresql` repairs [8.208](bug-8.208-postgresql-json-lines-backslashes.md). |
+| An export without marks | Refused until `--dialect`, in JSON Lines too | It may be cut ([3.4](bugs/bug-3.4-truncated-backup.md)), and the exports of 0.3.0 and 0.4.0 look alike. |
+| A dialect that contradicts a marked export, or a writer's dialect for JSON Lines | Refused | Ignoring it would suggest that `--dialect postgresql` repairs [8.208](bugs/bug-8.208-postgresql-json-lines-backslashes.md). |
 
 Parquet follows the same rule. A time that is flagged as UTC, and a timestamp at its type's limit, are refused whoever wrote them.
 That also refuses fastparquet's `NaT` in a timestamp column written with `has_nulls=False`, which 0.5.0 read as null.

@@ -3,10 +3,10 @@
 ## Problem
 
 Two rings of one exchange accept the same tokens, and each calls its answers complete. `ring.json` stopped a second one only from a
-directory that had reached the first ([8.18](bug-8.18-second-ring.md)). `init` advises a backup, and that backup has exactly the inputs of a
+directory that had reached the first ([8.18](bugs/bug-8.18-second-ring.md)). `init` advises a backup, and that backup has exactly the inputs of a
 first `bootstrap`. `cluster up --exchange-dir` guessed from a list of data directories and mount points whether the earlier ring was
 deleted, and took moved data for deleted. Two commands from two copies, for peers that no `--join` connects, both succeeded
-([8.42](bug-8.42-concurrent-disjoint-bootstraps.md)).
+([8.42](bugs/bug-8.42-concurrent-disjoint-bootstraps.md)).
 
 ## Options
 

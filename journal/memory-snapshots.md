@@ -1,6 +1,6 @@
 # Noticing a memory snapshot
 
-**Problem.** A restored voter keeps its id, and forms a quorum with two lagging voters ([1.16](bug-1.16-memory-snapshot.md)). Only time shows a restore: either the monotonic clock jumps, or it has lost time.
+**Problem.** A restored voter keeps its id, and forms a quorum with two lagging voters ([1.16](bugs/bug-1.16-memory-snapshot.md)). Only time shows a restore: either the monotonic clock jumps, or it has lost time.
 
 The plan was to treat three signs as a reboot: a stall of over 15 s, a step between the wall and monotonic clocks, and a wall clock that is newly 15 s behind two other voters'. Each changed on the way.
 

@@ -250,11 +250,11 @@ We then ran 24 peers with churn on a busy machine, in turn with 0.4.0. Each run 
 | The same | 75 | 0.7% | 0.4%; after the fix of 8.136, 1.0 and 1.0% |
 | 60 busy loops on the peers' 3 cores, 3 s at a time | 500 | 1.6, 6.4, 4.7% | 2.6, 0.8, 3.2% |
 
-Only the run with 0.4% had handovers, which were [a regression](bug-8.136-host-pauses-cause-handovers.md). Both versions miss queries when their host stalls,
+Only the run with 0.4% had handovers, which were [a regression](bugs/bug-8.136-host-pauses-cause-handovers.md). Both versions miss queries when their host stalls,
 mostly as `overloaded`, and these noisy runs show no consistent difference. The fence check starts only after 15 s of pauses, or 5 s in an upgrade.
 Churn on 400 simulated peers took 240 CPU-seconds under a profiler, against 250 for 0.4.0. So the host's load may explain the large run's misses, but that is not shown.
 
-The handovers were a regression, [8.136](bug-8.136-host-pauses-cause-handovers.md). A second run, at commit b42565f, had the machine to itself, but not the host:
+The handovers were a regression, [8.136](bugs/bug-8.136-host-pauses-cause-handovers.md). A second run, at commit b42565f, had the machine to itself, but not the host:
 
 | Stage | Cores that the host took | Queries missed | Query p99 |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # No read returns a write from 2 disks
 
 **Problem.** Two of 3 voters commit every entry that they find after an election. If the third voter never stored a write, reads returned it from 2 disks, and it could vanish with them
-([2.6](bug-2.6-success-on-two-disks.md)). Two earlier prototypes refused such reads, but also refused the last *acknowledged* write after a leader's crash: the survivors had the same state in both cases.
+([2.6](bugs/bug-2.6-success-on-two-disks.md)). Two earlier prototypes refused such reads, but also refused the last *acknowledged* write after a leader's crash: the survivors had the same state in both cases.
 
 The fix has two parts. The first makes the two cases differ, and the second refuses one of them.
 

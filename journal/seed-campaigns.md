@@ -175,4 +175,4 @@ throughout the 45 s; which of them kept the peer waiting was not examined.
 
 Both changes were made during the campaign, which ran without them.
 
-Later seeds of that campaign: 811176 is [bug 9.1](bug-9.1-confirmed-election-drops-applied-entries.md). 810671 and 811403 have the message of 810202, and were not diagnosed.
+Later seeds of that campaign: 811176 is [bug 9.1](bugs/bug-9.1-confirmed-election-drops-applied-entries.md). 810671 and 811403 have the message of 810202, and were not diagnosed.

@@ -20,7 +20,7 @@ unreachable, the request deletes nothing, even in healthy ranges.
 The guard does not stop a *first* copy that arrives late. For updates, the check that `except` still exists does, once
 the later update has finished. The Python clients also cancel the key before they register the source again.
 
-The digest proved too weak: see [2.1](bug-2.1-overlapping-updates.md) and [2.3](bug-2.3-source-deletion-repeat.md).
+The digest proved too weak: see [2.1](bugs/bug-2.1-overlapping-updates.md) and [2.3](bugs/bug-2.3-source-deletion-repeat.md).
 
 # The OpenAPI description
 

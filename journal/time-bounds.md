@@ -2,7 +2,7 @@
 
 ## The problem
 
-Release 0.5.0 compiled `{"utc": TIME}` into intervals of *text* ([8.142](bug-8.142-timestamp-order.md)). That was right only for stored times with a `T` and `Z` or `+00:00`.
+Release 0.5.0 compiled `{"utc": TIME}` into intervals of *text* ([8.142](bugs/bug-8.142-timestamp-order.md)). That was right only for stored times with a `T` and `Z` or `+00:00`.
 On real peers, `gte 2026-03-01T00:00:00Z` omitted pandas' `2026-03-01 12:00:00+00:00`, and returned `2026-03-01T00:30:00+02:00` and `unknown`.
 The page ignored offsets. A naive timestamp as a bound had the same fault as the first: it was sent with a `T`, which sorts after the space that `to_csv` writes.
 

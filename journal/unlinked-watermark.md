@@ -14,4 +14,4 @@ and takes the path of a failed disk, which loads the replica again every 20 s. T
 
 `formal/watermark.pml` has the unlink. It found no violation even without the rule for a taken file, at its small bounds, so that rule keeps one process per peer and host rather than safety.
 
-**Tests.** `tests/unit/raft/storage/test_watermark.py`, and `test_peers_keep_their_ids_after_their_watermarks_were_deleted` on real processes.
+**Tests.** `tests/unit/storage/test_watermark.py`, and `test_peers_keep_their_ids_after_their_watermarks_were_deleted` on real processes.

@@ -27,6 +27,6 @@ def pytest_addoption(parser):
 
 
 def pytest_configure(config):
-    from tests.simulation.scheduler import Scheduler
+    from tests.support.simulation.scheduler import Scheduler
 
     Scheduler.seed_variant = config.getoption("--seed-variant")

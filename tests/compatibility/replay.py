@@ -1,12 +1,12 @@
-"""Replays a stored replica, and digests what it does. It also runs under every earlier release."""
+"""Replays a stored replica, and digests what it does."""
 
 import hashlib
 
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.manifest import Manifest
-from topicring.replica.commands import decode_command
-from topicring.replica.machine import apply_command
-from topicring.replica.state import RangeState
+from topicring.protocol.commands import decode_command
+from topicring.replica.state.machine import apply_command
+from topicring.replica.state.range_state import RangeState
 
 MANIFEST = Manifest(exchange_id="replay", dimensions=4)
 

@@ -14,25 +14,29 @@ import msgspec
 from msgspec import inspect
 
 import topicring
-from topicring.raft.storage.records import FORMAT_VERSION
+from topicring.protocol.method import Method
+from topicring.storage.records import FORMAT_VERSION
 from topicring.transport.frames import PROTOCOL_VERSION
-from topicring.transport.method import Method
 
 RECORD_PATH = Path(__file__).with_name("schemas.json")
 
 # Each name is "module:type", within topicring. Methods are found without a list.
-_OPAQUE_WIRE_TYPES = ["transport.hello:Hello", "replica.commands:Command", "replica.state:_Header"]
+_OPAQUE_WIRE_TYPES = [
+    "transport.hello:Hello",
+    "protocol.commands:Command",
+    "replica.state.range_state:_Header",
+]
 _DATA_DIRECTORY_TYPES = [
     "gossip.store:_SavedState",
-    "membership.fences:Fence",
-    "membership.quarantine_store:CopyOrigin",
-    "raft.core.state:Entry",
-    "raft.core.state:Tombstone",
+    "fencing.fences:Fence",
+    "fencing.quarantine_store:CopyOrigin",
+    "protocol.raft_state:Entry",
+    "protocol.raft_state:Tombstone",
     "raft.driver.download:_UnfinishedInstalls",
     "raft.driver.watermark:Watermark",
-    "raft.storage.log_file:Trailer",
-    "replica.commands:Command",
-    "replica.state:_Header",
+    "storage.log_file:Trailer",
+    "protocol.commands:Command",
+    "replica.state.range_state:_Header",
     "server.ownership:_Owner",
 ]
 # Files and signed documents that have a `format_version` of their own.

@@ -10,8 +10,8 @@ from pathlib import Path
 import pytest
 
 from tests.compatibility.replay import compute_replay_digests
-from topicring.raft.storage.sqlite_disk import SqliteDisk
-from topicring.replica import history, state
+from topicring.replica.state import history, range_state
+from topicring.storage.sqlite_disk import SqliteDisk
 
 REPLAY_DIRECTORY = Path(__file__).with_name("replays")
 
@@ -46,7 +46,7 @@ async def test_directory_replays_to_the_digests_of_its_release(release, tmp_path
         (history, "SOFT_ROW_LIMIT", -400),
         (history, "HARD_REQUEST_LIMIT", -1),
         (history, "HARD_ROW_LIMIT", -1024),
-        (state, "MAX_RECORD_ROWS", 1),
+        (range_state, "MAX_RECORD_ROWS", 1),
     ],
 )
 async def test_changed_limit_changes_the_digests(monkeypatch, tmp_path, module, name, change):

@@ -4,8 +4,8 @@ from unittest import mock
 
 import pytest
 
-from tests.unit.raft.storage.support import create_replica, open_disk, read_state
-from topicring.raft.storage import records, sqlite_disk
+from tests.support.storage import create_replica, open_disk, read_state
+from topicring.storage import records, sqlite_disk
 
 
 async def test_previous_release_refuses_a_directory_after_one_start(tmp_path):

@@ -8,20 +8,20 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from tests.batches import assemble_batch, get_payload
 from tests.compatibility import write_sample
+from tests.support.batches import assemble_batch, get_payload
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
-from topicring.membership.quarantine_store import CopyOrigin
+from topicring.fencing.quarantine_store import CopyOrigin
 from topicring.model.batch import build_batch
 from topicring.model.keys import decode_keys
+from topicring.protocol.commands import decode_write
+from topicring.protocol.replica_messages import Registration, RowOutcome
 from topicring.raft.core.timing import Timing
-from topicring.raft.storage.sqlite_disk import SqliteDisk
-from topicring.replica.commands import decode_write
-from topicring.replica.messages import Registration, RowOutcome
 from topicring.runtime.environment import SystemRuntime
 from topicring.server.ownership import claim_data_directory
 from topicring.server.peer import Peer
 from topicring.server.revocations import RevocationEnforcer
+from topicring.storage.sqlite_disk import SqliteDisk
 from topicring.transport.network import Network
 from topicring.trust.credentials import Credentials
 

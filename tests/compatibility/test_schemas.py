@@ -3,7 +3,7 @@ import pytest
 from msgspec import inspect
 
 from tests.compatibility import schemas
-from topicring.replica.commands import Command
+from topicring.protocol.commands import Command
 
 
 def test_schemas_match_their_record():

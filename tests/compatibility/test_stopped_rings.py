@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from tests.faults.exchange import CONDITION_TIMEOUT, get_loopback_host
+from tests.support.faults.exchange import CONDITION_TIMEOUT, get_loopback_host
 from tests.support.releases import PREVIOUS_RELEASE, RELEASE_COMMITS, get_release_python
 from topicring import Client, TopicringError
 

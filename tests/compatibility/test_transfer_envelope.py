@@ -1,7 +1,7 @@
-from tests.unit.raft.storage.support import build_snapshot
+from tests.support.storage import build_snapshot
 from topicring.raft.driver import transfer
-from topicring.raft.storage import records
-from topicring.raft.storage.snapshot_file import SegmentFile
+from topicring.storage import records
+from topicring.storage.snapshot_file import SegmentFile
 
 
 def test_previous_release_decodes_a_snapshot_transfer(monkeypatch):

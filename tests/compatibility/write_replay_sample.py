@@ -1,9 +1,8 @@
 """Records a data directory that passes every eviction limit, and the digests of its replay.
 
-Usage, in the repository: PYTHON -m tests.compatibility.write_replay_sample
+Usage: python -m tests.compatibility.write_replay_sample
 
-PYTHON is the interpreter of an installed release, whose code writes and replays the directory.
-Run it once for each release, and never again for the same one.
+Run it once in the commit of each release, and never again for the same release.
 """
 
 import asyncio
@@ -21,21 +20,15 @@ from topicring.curve.interval import KEY_BYTES, KEY_SPACE
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.ring import Member, PeerInfo
-from topicring.replica import commands
-from topicring.replica.machine import apply_command
-from topicring.replica.messages import Deletion, Registration
-from topicring.replica.state import RangeState
+from topicring.protocol import commands
+from topicring.protocol.raft_state import Configuration, Entry, HardState, SnapshotPoint
+from topicring.protocol.replica_messages import Deletion, Registration
+from topicring.replica.state.machine import apply_command
+from topicring.replica.state.range_state import RangeState
+from topicring.storage.disk import Identity, Snapshot
+from topicring.storage.sqlite_disk import SqliteDisk
 
 RELEASE = metadata.version("topicring")
-if RELEASE == "0.3.0":
-    from topicring.consensus.state import Configuration, Entry, HardState, SnapshotPoint
-    from topicring.storage.disk import Identity, Snapshot
-    from topicring.storage.sqlite_disk import SqliteDisk
-else:
-    from topicring.raft.core.state import Configuration, Entry, HardState, SnapshotPoint
-    from topicring.raft.storage.disk import Identity, Snapshot
-    from topicring.raft.storage.sqlite_disk import SqliteDisk
-
 OUTPUT_DIRECTORY = Path(__file__).with_name("replays")
 MEMBER = Member(3, PeerInfo("oslo", "oslo.invalid:7401", "a", "north"), True)
 PUBLISHERS = ("polar-lab", "marine-lab")

@@ -12,16 +12,24 @@ import msgspec
 import numpy as np
 
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, Interval
+from topicring.fencing import fences
+from topicring.fencing.fences import Fence
+from topicring.fencing.quarantine_store import QuarantineStore
 from topicring.gossip.store import GossipStore
-from topicring.membership import fences
-from topicring.membership.fences import Fence
-from topicring.membership.quarantine_store import QuarantineStore
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.request_id import add_request_scope
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
-from topicring.raft.core.state import (
+from topicring.protocol import steps
+from topicring.protocol.commands import (
+    StrictEviction,
+    Takeover,
+    TimedWrite,
+    decode_command,
+    encode_command,
+)
+from topicring.protocol.raft_state import (
     Configuration,
     Entry,
     HardState,
@@ -30,23 +38,15 @@ from topicring.raft.core.state import (
     Settings,
     SnapshotPoint,
 )
+from topicring.protocol.replica_messages import Deletion, Registration
 from topicring.raft.driver.tombstones import TombstoneStore
-from topicring.raft.storage.disk import Identity, Snapshot
-from topicring.raft.storage.sqlite_disk import SqliteDisk
-from topicring.replica.commands import (
-    StrictEviction,
-    Takeover,
-    TimedWrite,
-    decode_command,
-    encode_command,
-)
-from topicring.replica.handoff import steps
 from topicring.replica.handoff.copier import Copier
-from topicring.replica.machine import apply_command
-from topicring.replica.messages import Deletion, Registration
-from topicring.replica.state import RangeState
+from topicring.replica.state.machine import apply_command
+from topicring.replica.state.range_state import RangeState
 from topicring.runtime.environment import SystemRuntime
 from topicring.server.ownership import claim_data_directory
+from topicring.storage.disk import Identity, Snapshot
+from topicring.storage.sqlite_disk import SqliteDisk
 from topicring.transport.frames import PROTOCOL_VERSION
 from topicring.trust import certificates
 from topicring.trust.credentials import Credentials

@@ -18,14 +18,14 @@ import click
 import msgspec
 import numpy as np
 
-from tests.faults.checker import Checker
-from tests.faults.churn import ChurnDriver
-from tests.faults.exchange import fetch_json
-from tests.faults.history import Listing, Write, create_header, load_history, write_record
-from tests.faults.recorder import Recorder, create_session
-from tests.faults.report import check_files, summarize_reports
-from tests.faults.updates import UPDATE_SHARE
-from tests.faults.workload import Workload, create_topics
+from tests.support.faults.checker import Checker
+from tests.support.faults.churn import ChurnDriver
+from tests.support.faults.exchange import fetch_json
+from tests.support.faults.history import Listing, Write, create_header, load_history, write_record
+from tests.support.faults.recorder import Recorder, create_session
+from tests.support.faults.report import check_files, summarize_reports
+from tests.support.faults.updates import UPDATE_SHARE
+from tests.support.faults.workload import Workload, create_topics
 
 URL_RELOAD_INTERVAL = 5
 LISTING_TIMEOUT_MS = 60_000

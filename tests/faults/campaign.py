@@ -18,10 +18,10 @@ import sys
 import time
 from pathlib import Path
 
-from tests.faults.checker import count_outcomes
-from tests.faults.exchange import get_followers
-from tests.faults.history import Query
-from tests.faults.namespaces import FOUNDER_COUNT, NamespaceExchange
+from tests.support.faults.checker import count_outcomes
+from tests.support.faults.exchange import get_followers
+from tests.support.faults.history import Query
+from tests.support.faults.namespaces import FOUNDER_COUNT, NamespaceExchange
 
 LOADED_ROW_COUNT = 20_000
 DRIFT_ROW_COUNT = 6000

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.faults.exchange import Exchange
+from tests.support.faults.exchange import Exchange
 
 
 @pytest.fixture

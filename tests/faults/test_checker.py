@@ -8,9 +8,18 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from tests.faults.__main__ import main
-from tests.faults.checker import Checker
-from tests.faults.history import Header, History, Listing, Lookup, Query, Row, Write, save_history
-from tests.faults.recorder import parse_version
+from tests.support.faults.checker import Checker
+from tests.support.faults.history import (
+    Header,
+    History,
+    Listing,
+    Lookup,
+    Query,
+    Row,
+    Write,
+    save_history,
+)
+from tests.support.faults.recorder import parse_version
 from topicring.oracle.distances import compute_distances, convert_to_stored
 from topicring.oracle.search import BoxTree
 

@@ -5,8 +5,8 @@ import collections
 import signal
 import time
 
-from tests.faults.exchange import get_followers, run_command, wait_until
-from tests.faults.skewed_clock import build_program, set_clock_offset
+from tests.support.faults.exchange import get_followers, run_command, wait_until
+from tests.support.faults.skewed_clock import build_program, set_clock_offset
 
 INSTITUTIONS = ("a", "b", "c", "d", "shared", "shared", "shared")
 # Longer than the silence after which a leader sends a member no more entries.

@@ -8,8 +8,8 @@ import sys
 
 import pytest
 
-from tests.faults.exchange import get_loopback_host, run_command
-from tests.faults.history import load_history, save_history
+from tests.support.faults.exchange import get_loopback_host, run_command
+from tests.support.faults.history import load_history, save_history
 from topicring import Client
 
 

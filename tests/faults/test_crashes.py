@@ -6,8 +6,8 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from tests.faults.exchange import get_followers, get_members
-from tests.faults.history import contains_id
+from tests.support.faults.exchange import get_followers, get_members
+from tests.support.faults.history import contains_id
 
 DEFAULT_READ_TIMEOUT_MS = 2000
 

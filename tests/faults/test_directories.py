@@ -10,14 +10,14 @@ import tempfile
 
 import pytest
 
-from tests.faults.exchange import (
+from tests.faults.test_disks import copy_disk, delete_watermark, limit_file_size
+from tests.support.faults.exchange import (
     TOPICRING,
     get_followers,
     get_loopback_host,
     run_command,
     wait_until,
 )
-from tests.faults.test_disks import copy_disk, delete_watermark, limit_file_size
 from topicring.raft.core.timing import Timing
 
 

@@ -10,7 +10,7 @@ import sqlite3
 import psutil
 import pytest
 
-from tests.faults.exchange import get_followers, run_command, wait_until
+from tests.support.faults.exchange import get_followers, run_command, wait_until
 
 SQLITE_WRITE_VERSION_OFFSET = 18  # SQLite opens a file read-only if this byte exceeds 2.
 

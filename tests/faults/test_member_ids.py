@@ -4,8 +4,8 @@ import asyncio
 import signal
 from pathlib import Path
 
-from tests.faults.exchange import wait_until
-from tests.faults.skewed_clock import build_program, set_clock_offset
+from tests.support.faults.exchange import wait_until
+from tests.support.faults.skewed_clock import build_program, set_clock_offset
 
 STALL_DURATION = 19.0
 

@@ -11,8 +11,8 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from tests.faults.exchange import TOPICRING, get_followers, run_command, wait_until
-from tests.faults.skewed_clock import build_program, set_clock_offset
+from tests.support.faults.exchange import TOPICRING, get_followers, run_command, wait_until
+from tests.support.faults.skewed_clock import build_program, set_clock_offset
 
 FILE_DESCRIPTOR_LIMIT = 1024
 IDLE_CONNECTION_COUNT = 1100

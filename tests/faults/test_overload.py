@@ -11,8 +11,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.faults.exchange import wait_until
-from tests.faults.network import parse_address
+from tests.support.faults.exchange import wait_until
+from tests.support.faults.network import parse_address
 
 MIB = 1 << 20
 # Far more queries with k = 1,000 than `admission.MAX_COST` admits, but below the connection limit.

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from tests.faults.exchange import fetch_json, get_followers, wait_until
-from tests.faults.network import ProxyNetwork
+from tests.support.faults.exchange import fetch_json, get_followers, wait_until
+from tests.support.faults.network import ProxyNetwork
 
 
 @pytest.fixture

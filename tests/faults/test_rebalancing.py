@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from tests.faults.exchange import get_followers, get_members, wait_until
+from tests.support.faults.exchange import get_followers, get_members, wait_until
 
 
 async def suspend_split(exchange, key_range, blocking_name):

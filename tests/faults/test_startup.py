@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.faults.exchange import run_command, wait_until
+from tests.support.faults.exchange import run_command, wait_until
 
 # As at the first start of a release, which compiles the kernels.
 SLOW_START_SCRIPT = """
@@ -22,7 +22,7 @@ main()
 FAILED_LOAD_SCRIPT = """
 import errno, os, sqlite3
 from topicring.cli.main import main
-from topicring.raft.storage.replica_store import ReplicaStore
+from topicring.storage.replica_store import ReplicaStore
 load = ReplicaStore.load
 def load_or_fail(store):
     if os.path.exists("{fault_path}"):

@@ -6,8 +6,8 @@ import time
 
 from msgspec.structs import replace
 
-from tests.faults.exchange import get_followers, wait_until
-from tests.faults.skewed_clock import build_program, set_clock_offset
+from tests.support.faults.exchange import get_followers, wait_until
+from tests.support.faults.skewed_clock import build_program, set_clock_offset
 
 DAY = 86_400
 

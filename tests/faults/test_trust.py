@@ -8,15 +8,15 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.faults.exchange import (
+from tests.support.faults.exchange import (
     REQUEST_TIMEOUT_MS,
     get_loopback_host,
     get_members,
     run_command,
     wait_until,
 )
-from tests.faults.recorder import Recorder
-from tests.faults.skewed_clock import build_program, set_clock_offset
+from tests.support.faults.recorder import Recorder
+from tests.support.faults.skewed_clock import build_program, set_clock_offset
 
 
 async def issue_token(exchange_directory, publisher, *arguments, **options):

@@ -5,7 +5,6 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.faults.history import Cancellation, Count, History, Listing, SourceDeletion
 from tests.faults.test_checker import (
     FIRST,
     HEADER,
@@ -17,6 +16,7 @@ from tests.faults.test_checker import (
     build_write,
     find_promises,
 )
+from tests.support.faults.history import Cancellation, Count, History, Listing, SourceDeletion
 
 PARTS = [replace(build_row(4 + part), source=f"shared#part={part}") for part in range(2)]
 KEPT, OTHER = (replace(row, version=None) for row in PARTS)

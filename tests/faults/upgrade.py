@@ -11,9 +11,9 @@ import sys
 from pathlib import Path
 
 from tests.faults.campaign import REQUEST_TIMEOUT_MS, Faults
-from tests.faults.exchange import get_members, wait_until
-from tests.faults.history import contains_id
-from tests.faults.namespaces import NamespaceExchange
+from tests.support.faults.exchange import get_members, wait_until
+from tests.support.faults.history import contains_id
+from tests.support.faults.namespaces import NamespaceExchange
 
 PEER_COUNT = 10
 HOST_COUNT = 5

@@ -13,7 +13,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.unit.trust.handshake import get_remote_certificate
+from tests.support.tls_handshake import get_remote_certificate
 from topicring import Client, LocalCluster
 from topicring.cluster.launcher import stop_peers
 from topicring.cluster.state import ClusterDirectory

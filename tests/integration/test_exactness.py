@@ -4,7 +4,7 @@ import contextlib
 
 import numpy as np
 
-from tests.faults.exchange import Exchange
+from tests.support.faults.exchange import Exchange
 from topicring.oracle.distances import compute_distances
 
 

@@ -18,7 +18,7 @@ from tests.integration.test_second_ring import (
     start_peers,
 )
 from tests.integration.test_trust_changes import run_command
-from tests.unit.trust.retirements import remove_retirement_list
+from tests.support.retirements import remove_retirement_list
 from tests.unit.trust.test_institutions import create_institution
 from topicring import Client, LocalCluster
 from topicring.cli import trust_session

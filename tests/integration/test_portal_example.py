@@ -11,14 +11,14 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from tests.support.fake_peer import FakePeer, create_intervals, serve_peer
+from tests.support.tcp_relay import serve_relay
 from tests.unit.client.test_clients import write_self_signed_certificate
 from tests.unit.http.conftest import authority, server, verifier
-from tests.unit.http.fake_peer import FakePeer, create_intervals, serve_peer
-from tests.unit.http.relay import serve_relay
 from topicring import Client, ClockSkewError, LocalCluster, OutcomeUnknownError, RequestExpiredError
 from topicring.model.manifest import Manifest
 from topicring.model.request_id import compute_guard_key
-from topicring.replica.messages import RowOutcome
+from topicring.protocol.replica_messages import RowOutcome
 from topicring.server.http.responses import Response
 from topicring.server.http.writes import WriteHandlers
 from topicring.trust.authority import Authority

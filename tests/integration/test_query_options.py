@@ -8,7 +8,7 @@ import json
 import numpy as np
 from click.testing import CliRunner
 
-from tests.faults.exchange import Exchange
+from tests.support.faults.exchange import Exchange
 from topicring import AsyncClient, Client
 from topicring.cli.query import run_query
 from topicring.oracle.distances import compute_distances

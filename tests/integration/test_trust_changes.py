@@ -19,7 +19,7 @@ from tests.integration.test_cluster_commands import (
     is_token_refused,
     wait_until,
 )
-from tests.open_bugs import mark_open_bug
+from tests.support.open_bugs import mark_open_bug
 from tests.unit.trust.test_institutions import create_institution
 from topicring import Client, LocalCluster
 from topicring.cli.main import main

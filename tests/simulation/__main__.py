@@ -5,13 +5,13 @@ import sys
 
 import click
 
-from tests.simulation.campaign import run_campaign
-from tests.simulation.faults import FAULT_NAMES, ISOLATED_FAULTS
-from tests.simulation.mistaken_recovery import MISTAKEN_RECOVERY
-from tests.simulation.recoveries import RECOVERY_FAULTS
-from tests.simulation.rollbacks import ROLLBACK_FAULTS
-from tests.simulation.run import run_scenario
-from tests.simulation.scenario import generate_scenario
+from tests.support.simulation.campaign import run_campaign
+from tests.support.simulation.faults import FAULT_NAMES, ISOLATED_FAULTS
+from tests.support.simulation.mistaken_recovery import MISTAKEN_RECOVERY
+from tests.support.simulation.recoveries import RECOVERY_FAULTS
+from tests.support.simulation.rollbacks import ROLLBACK_FAULTS
+from tests.support.simulation.run import run_scenario
+from tests.support.simulation.scenario import generate_scenario
 
 
 def parse_seeds(context, parameter, text):

@@ -4,9 +4,9 @@ import sys
 
 import click
 
-from tests.simulation.campaign import run_campaign
-from tests.simulation.run import run_scenario
-from tests.simulation.scenario import build_plain_scenario
+from tests.support.simulation.campaign import run_campaign
+from tests.support.simulation.run import run_scenario
+from tests.support.simulation.scenario import build_plain_scenario
 
 _ROWS_PER_PEER = 4
 

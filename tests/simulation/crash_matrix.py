@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 import click
 
-from tests.simulation.campaign import run_campaign
-from tests.simulation.script import run_script
-from topicring.replica.handoff import steps
+from tests.support.simulation.campaign import run_campaign
+from tests.support.simulation.script import run_script
+from topicring.protocol import steps
 
 GROUP_SIZES = {"shift": (5, 5), "split": (10,), "merge": (5, 5)}
 STEP_NAMES = (

@@ -15,12 +15,12 @@ import click
 import numpy as np
 
 from tests.simulation.__main__ import parse_faults, parse_seeds
-from tests.simulation.availability import MAX_WRITE_STALL, IsolatedInjector
-from tests.simulation.faults import ISOLATED_FAULTS
-from tests.simulation.run import run_scenario, start_ring
-from tests.simulation.scenario import generate_scenario
-from tests.simulation.scheduler import SimulationError
-from tests.simulation.workload import Workload
+from tests.support.simulation.availability import MAX_WRITE_STALL, IsolatedInjector
+from tests.support.simulation.faults import ISOLATED_FAULTS
+from tests.support.simulation.run import run_scenario, start_ring
+from tests.support.simulation.scenario import generate_scenario
+from tests.support.simulation.scheduler import SimulationError
+from tests.support.simulation.workload import Workload
 
 _QUANTILES = (0.5, 0.9, 0.99, 1.0)
 _WORST_SEED_COUNT = 6

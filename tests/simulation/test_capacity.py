@@ -6,10 +6,10 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.disk import DiskImage
-from tests.simulation.runtime import SimulatedRuntime
-from tests.simulation.script import define_script_test, run_script
-from topicring.replica.handoff import steps
+from tests.support.simulation.disk import DiskImage
+from tests.support.simulation.runtime import SimulatedRuntime
+from tests.support.simulation.script import define_script_test, run_script
+from topicring.protocol import steps
 from topicring.replica.space import IDLE_CHECK_PERIOD
 
 OPTIONS = {

@@ -6,11 +6,11 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.script import define_script_test, run_script
+from tests.support.simulation.script import define_script_test, run_script
 from topicring.curve.interval import KEY_SPACE, Interval, increment_key
 from topicring.model.errors import TopicringError
-from topicring.replica.messages import ScanReply, ScanRequest
-from topicring.replica.reads import read_fresh
+from topicring.protocol.replica_messages import ScanReply, ScanRequest
+from topicring.replica.reads.freshness import read_fresh
 
 
 async def look_up_key(controller, key, node, timeout=0.5):

@@ -5,10 +5,10 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.script import define_script_test, run_script
+from tests.support.simulation.script import define_script_test, run_script
 from topicring.balancing import placement
 from topicring.curve.interval import KEY_SPACE
-from topicring.membership.fence import Fence
+from topicring.fencing.fence import Fence
 
 
 @define_script_test(10)

@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from tests.simulation.election_operator import confirm_election, plan_election
-from tests.simulation.network import Partition
-from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, RecoveryHarness, get_keys
-from tests.simulation.script import define_script_test, run_script
+from tests.support.simulation.election_operator import confirm_election, plan_election
+from tests.support.simulation.network import Partition
+from tests.support.simulation.recovery_harness import LEADER_LOSS_DELAY, RecoveryHarness, get_keys
+from tests.support.simulation.script import define_script_test, run_script
 from topicring.cli.status import summarize_ring
 from topicring.model.errors import UnavailableError
 from topicring.server.views import describe_ring

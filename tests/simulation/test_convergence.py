@@ -6,15 +6,15 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.run import apply_load, run_scenario, start_ring
-from tests.simulation.scenario import build_plain_scenario
-from tests.simulation.script import define_script_test, run_script
+from tests.support.simulation.run import apply_load, run_scenario, start_ring
+from tests.support.simulation.scenario import build_plain_scenario
+from tests.support.simulation.script import define_script_test, run_script
 from topicring.balancing import placement
 from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.model.errors import OverloadedError
 from topicring.model.ring import COPY_COUNT
-from topicring.replica.handoff import steps
-from topicring.replica.handoff.steps import SourcePhase, TargetPhase
+from topicring.protocol import steps
+from topicring.protocol.steps import SourcePhase, TargetPhase
 
 
 def restart_at_new_addresses(nodes):
@@ -42,7 +42,7 @@ def test_moved_minority_that_first_reaches_only_itself_finds_the_majority(monkey
             restart_at_new_addresses(nodes)
             await asyncio.sleep(90.0)
 
-    monkeypatch.setattr("tests.simulation.exchange._SEED_COUNT", 4)
+    monkeypatch.setattr("tests.support.simulation.exchange._SEED_COUNT", 4)
     run_script(move_peers, [5], convergence_timeout=60.0)
 
 

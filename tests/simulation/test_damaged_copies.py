@@ -3,8 +3,8 @@
 import asyncio
 import math
 
-from tests.simulation.script import define_script_test
 from tests.simulation.test_disk_faults import cut_power, get_voters, start_nodes, update_first_key
+from tests.support.simulation.script import define_script_test
 
 
 @define_script_test(3, request_rate=3.0)

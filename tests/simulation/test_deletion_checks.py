@@ -5,15 +5,15 @@ import os
 
 import pytest
 
-from tests.simulation.listings import CHECK_TIMEOUT, ListingChecker
-from tests.simulation.random_balancer import patch_balancer
-from tests.simulation.recovery_harness import RecoveryHarness, sort_leader_last
-from tests.simulation.run import apply_load, run_scenario, start_ring
-from tests.simulation.scenario import generate_scenario
-from tests.simulation.script import define_script_test
+from tests.support.simulation.listings import CHECK_TIMEOUT, ListingChecker
+from tests.support.simulation.random_balancer import patch_balancer
+from tests.support.simulation.recovery_harness import RecoveryHarness, sort_leader_last
+from tests.support.simulation.run import apply_load, run_scenario, start_ring
+from tests.support.simulation.scenario import generate_scenario
+from tests.support.simulation.script import define_script_test
 from topicring.model.errors import UnavailableError
 from topicring.model.versions import PROTOCOL_VERSION_6
-from topicring.replica.messages import CHECK_DELETIONS, DeletionCheckRequest, LogPosition
+from topicring.protocol.replica_messages import CHECK_DELETIONS, DeletionCheckRequest, LogPosition
 
 SEED_COUNT = int(os.environ.get("TOPICRING_LISTING_SEEDS", "2"))
 _MOVE_PERIODS = {"fast": 0.5, "medium": 4.0, "slow": 15.0, "rare": 40.0}

@@ -7,20 +7,20 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.election_operator import confirm_election
-from tests.simulation.invariants import check_stored_rows
-from tests.simulation.recovery_operator import recover_blocked_groups, recover_ranges
-from tests.simulation.run import apply_load, run_scenario
-from tests.simulation.scenario import build_plain_scenario
-from tests.simulation.script import define_script_test, run_script, skip_fence_check
 from tests.simulation.test_reads_from_two_disks import commit_on_two_disks
-from tests.simulation.workload import Workload
-from topicring.membership.messages import FoundRequest, RemovalNotice
+from tests.support.simulation.election_operator import confirm_election
+from tests.support.simulation.invariants import check_stored_rows
+from tests.support.simulation.recovery_operator import recover_blocked_groups, recover_ranges
+from tests.support.simulation.run import apply_load, run_scenario
+from tests.support.simulation.scenario import build_plain_scenario
+from tests.support.simulation.script import define_script_test, run_script, skip_fence_check
+from tests.support.simulation.workload import Workload
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import Member
+from topicring.protocol.membership_messages import FoundRequest, RemovalNotice
+from topicring.protocol.raft_state import Lineage, Recovery
 from topicring.raft.core.node import Node
-from topicring.raft.core.state import Lineage, Recovery
-from topicring.raft.storage.disk import Identity
+from topicring.storage.disk import Identity
 
 
 def get_voters(controller):

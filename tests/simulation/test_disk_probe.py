@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.simulation.script import run_script
+from tests.support.simulation.script import run_script
 from topicring.membership.lifecycle import DISK_PROBE_BYTES, DISK_RETRY_DELAY
 
 

@@ -2,9 +2,9 @@ import asyncio
 
 import pytest
 
-from tests.simulation.script import define_script_test
+from tests.support.simulation.script import define_script_test
 from topicring.model.errors import InsufficientStorageError
-from topicring.replica.handoff.steps import Abort
+from topicring.protocol.steps import Abort
 from topicring.replica.space import IDLE_CHECK_PERIOD
 
 

@@ -7,14 +7,19 @@ from unittest import mock
 import pytest
 from msgspec.structs import astuple, replace
 
-from tests.simulation.dispute_support import CONTACT_DELAY, check_dispute, keep_side, start_handoff
-from tests.simulation.network import Partition
-from tests.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
-from topicring.membership.dispute import MAX_LEADER_SILENCE
-from topicring.membership.fence import Fence
-from topicring.membership.fences import SET_NAME
+from tests.support.simulation.dispute_support import (
+    CONTACT_DELAY,
+    check_dispute,
+    keep_side,
+    start_handoff,
+)
+from tests.support.simulation.network import Partition
+from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
+from topicring.fencing.dispute import MAX_LEADER_SILENCE
+from topicring.fencing.fence import Fence
+from topicring.fencing.fences import SET_NAME
+from topicring.protocol.steps import SourcePhase, TargetPhase
 from topicring.recovery import procedure
-from topicring.replica.handoff.steps import SourcePhase, TargetPhase
 
 _FIELD_COUNT_OF_RELEASE_0_5 = 10
 

@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
-from tests.simulation.recovery_harness import sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.simulation.test_recovery_diverged_copies import restart_nodes
+from tests.support.open_bugs import mark_open_bug
+from tests.support.simulation.recovery_harness import sort_leader_last
 from topicring.recovery import quarantine
 
 # ruff: noqa: F811

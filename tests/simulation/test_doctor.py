@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from tests.simulation.interface import Shaper
-from tests.simulation.script import define_script_test, run_script
 from tests.simulation.test_health import get_voters
+from tests.support.simulation.interface import Shaper
+from tests.support.simulation.script import define_script_test, run_script
 
 
 def synchronise_clocks(controller):

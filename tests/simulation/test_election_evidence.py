@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_harness import RecoveryHarness, get_keys
-from tests.simulation.script import skip_fence_check
 from tests.simulation.test_disk_faults import cut_power, start_nodes
+from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys
+from tests.support.simulation.script import skip_fence_check
 
 
 @pytest.fixture

@@ -2,10 +2,10 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.script import run_script
+from tests.support.simulation.script import run_script
 from topicring.model.errors import UnavailableError
-from topicring.raft.storage.disk import DiskFailedError
-from topicring.replica import reads
+from topicring.replica.reads import freshness
+from topicring.storage.disk import DiskFailedError
 
 
 @pytest.mark.parametrize("is_quorum_read", [False, True])
@@ -27,7 +27,7 @@ def test_replica_answers_no_read_after_it_failed_to_apply_an_entry(is_quorum_rea
                 mock.patch.object(replica.log, "get_lease_deadline", return_value=float("inf")),
                 pytest.raises(UnavailableError),
             ):
-                await reads.read_fresh(replica, request, attempt)
+                await freshness.read_fresh(replica, request, attempt)
 
         await node.process.run(read_replica())
 

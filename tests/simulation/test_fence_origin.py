@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.recovery_harness import RecoveryHarness
+from tests.support.simulation.recovery_harness import RecoveryHarness
 from topicring.recovery.messages import SURVEY_PEER, SurveyRequest
 
 

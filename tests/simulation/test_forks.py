@@ -3,11 +3,11 @@
 import asyncio
 import contextlib
 
-from tests.simulation.election_operator import wait_for_election
-from tests.simulation.run import apply_load, run_scenario
-from tests.simulation.scenario import build_plain_scenario
-from tests.simulation.script import Controller
 from tests.simulation.test_disk_faults import cut_power, start_nodes
+from tests.support.simulation.election_operator import wait_for_election
+from tests.support.simulation.run import apply_load, run_scenario
+from tests.support.simulation.scenario import build_plain_scenario
+from tests.support.simulation.script import Controller
 
 
 def run_with_old_founders(script, peer_count):

@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_harness import get_keys
 from tests.simulation.test_disk_faults import cut_power
 from tests.simulation.test_election_evidence import resume_nodes
 from tests.simulation.test_rival_forks import (
@@ -12,6 +11,7 @@ from tests.simulation.test_rival_forks import (
     grow_from_cold_backup,
     harness,  # noqa: F401
 )
+from tests.support.simulation.recovery_harness import get_keys
 
 # ruff: noqa: F811
 

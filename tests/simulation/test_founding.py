@@ -6,9 +6,9 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.network import SimulatedNetwork
-from tests.simulation.run import run_scenario
-from tests.simulation.scenario import build_plain_scenario
+from tests.support.simulation.network import SimulatedNetwork
+from tests.support.simulation.run import run_scenario
+from tests.support.simulation.scenario import build_plain_scenario
 from topicring.membership import founding
 from topicring.membership.lifecycle import OFFER_LIFETIME
 from topicring.model.errors import ForbiddenError, InvalidRequestError
@@ -71,7 +71,7 @@ def test_institution_cannot_found_a_ring():
         nodes = await exchange.start_founders(3)
         with (
             mock.patch.multiple(
-                "tests.simulation.exchange",
+                "tests.support.simulation.exchange",
                 PeerInfo=partial(PeerInfo, institution="polar"),
                 SimulatedNetwork=partial(SimulatedNetwork, institution="polar"),
             ),

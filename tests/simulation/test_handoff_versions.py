@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from tests.simulation.script import run_script
 from tests.simulation.test_repair import TIMEOUT
+from tests.support.simulation.script import run_script
 from topicring.model.versions import PROTOCOL_VERSION_6
-from topicring.replica.handoff.steps import Abort, Reserve
+from topicring.protocol.steps import Abort, Reserve
 
 
 @pytest.mark.parametrize(("peer_count", "older_count"), [(10, 1), (10, 4), (10, 5), (11, 1)])

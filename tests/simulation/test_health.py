@@ -8,14 +8,14 @@ from unittest import mock
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
-from tests.simulation.interface import Shaper
-from tests.simulation.runtime import SimulatedRuntime
-from tests.simulation.script import define_script_test, run_script
+from tests.support.open_bugs import mark_open_bug
+from tests.support.simulation.interface import Shaper
+from tests.support.simulation.runtime import SimulatedRuntime
+from tests.support.simulation.script import define_script_test, run_script
 from topicring.balancing.placement import SLOW_APPENDS_FAILED_AFTER
-from topicring.membership import health
+from topicring.health import member_health
 from topicring.model.impairment import Impairment
-from topicring.replica.handoff.steps import Commit
+from topicring.protocol.steps import Commit
 
 MAX_STALL = 10.0  # Virtual seconds.
 
@@ -324,7 +324,7 @@ async def test_member_that_starts_throttled_does_not_pass_for_distant(controller
             faulty.start()
             await asyncio.sleep(10)
             assert faulty.is_ready  # It is only distant.
-            with mock.patch.object(health, "measure_lag", create_lag_source(faulty, 0.06)):
+            with mock.patch.object(member_health, "measure_lag", create_lag_source(faulty, 0.06)):
                 await faulty.stop()
                 faulty.start()
                 await asyncio.sleep(10)
@@ -333,7 +333,7 @@ async def test_member_that_starts_throttled_does_not_pass_for_distant(controller
 
 def create_lag_source(node, lag):
     async def measure_lag(runtime):
-        await asyncio.sleep(health.LAG_MEASUREMENT_DURATION)
+        await asyncio.sleep(member_health.LAG_MEASUREMENT_DURATION)
         return lag if node.peer and runtime is node.peer.runtime else 0.0
 
     return measure_lag

@@ -8,16 +8,16 @@ from unittest import mock
 import msgspec
 import pytest
 
-from tests.simulation.network import SimulatedNetwork
-from tests.simulation.run import run_scenario
-from tests.simulation.scenario import build_plain_scenario
-from tests.simulation.script import define_script_test, run_script
+from tests.support.simulation.network import SimulatedNetwork
+from tests.support.simulation.run import run_scenario
+from tests.support.simulation.scenario import build_plain_scenario
+from tests.support.simulation.script import define_script_test, run_script
 from topicring.index.table import DescriptorTable
 from topicring.membership.leadership.reconfigurator import Reconfigurator
-from topicring.membership.messages import JoinRequest
 from topicring.model.errors import InvalidRequestError
 from topicring.model.ring import Member
-from topicring.transport.method import NotSentError
+from topicring.protocol.membership_messages import JoinRequest
+from topicring.protocol.method import NotSentError
 
 
 def intercept_connections(intercepted_address, handle_attempt):

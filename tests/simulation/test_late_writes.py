@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.script import define_script_test, run_script
+from tests.support.simulation.script import define_script_test, run_script
 from topicring.coordinator.writes import SupersededError
 from topicring.model.batch import build_batch
 from topicring.model.errors import (
@@ -15,14 +15,14 @@ from topicring.model.errors import (
     UnavailableError,
 )
 from topicring.model.request_id import add_request_scope, generate_request_id
-from topicring.replica import history, issue_times
-from topicring.replica.messages import (
+from topicring.protocol.replica_messages import (
     WRITE,
     DeadlinePassed,
     Deletion,
     RowOutcome,
     WriteRequest,
 )
+from topicring.replica.state import history, issue_times
 
 
 class Writer:

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from tests.simulation.script import define_script_test, run_script
-from topicring.replica.commands import Write
+from tests.support.simulation.script import define_script_test, run_script
+from topicring.protocol.commands import Write
 
 # Shorter than any election, which begins 1.2 s after a heartbeat at the earliest.
 SHORT_TIMEOUT = 0.6

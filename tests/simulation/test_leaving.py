@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.simulation.script import define_script_test, run_script
+from tests.support.simulation.script import define_script_test, run_script
 
 
 @define_script_test(5)

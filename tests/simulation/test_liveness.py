@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_harness import RecoveryHarness, get_replica, sort_leader_last
+from tests.support.simulation.recovery_harness import RecoveryHarness, get_replica, sort_leader_last
 
 DETECTION_TIMEOUT = 30
 

@@ -8,9 +8,9 @@ import os
 
 import pytest
 
-from tests.simulation.run import apply_load, run_scenario
-from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.test_disk_faults import cut_power, start_nodes
+from tests.support.simulation.run import apply_load, run_scenario
+from tests.support.simulation.scenario import build_plain_scenario
 
 SEED_COUNT = int(os.environ.get("TOPICRING_LOST_MAJORITY_SEEDS", "16"))
 

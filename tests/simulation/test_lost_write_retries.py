@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_harness import get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
+from tests.support.simulation.recovery_harness import get_keys, sort_leader_last
 from topicring.model.errors import ClockSkewError, RequestExpiredError
 from topicring.model.request_id import generate_request_id, get_issue_time
-from topicring.replica.messages import RowOutcome
+from topicring.protocol.replica_messages import RowOutcome
 
 # ruff: noqa: F811
 

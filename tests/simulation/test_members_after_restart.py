@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
-from tests.simulation.script import run_script
+from tests.support.open_bugs import mark_open_bug
+from tests.support.simulation.script import run_script
 from topicring.cli.revoke import _check_map
 from topicring.model.errors import UnavailableError
 from topicring.server.views import describe_ring

@@ -7,9 +7,9 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.memory_snapshot import CLOCK_MODES, MemorySnapshot
-from tests.simulation.scheduler import SimulationError
-from tests.simulation.script import run_script
+from tests.support.simulation.memory_snapshot import CLOCK_MODES, MemorySnapshot
+from tests.support.simulation.scheduler import SimulationError
+from tests.support.simulation.script import run_script
 from topicring.raft.core import clocks, group_clock
 from topicring.raft.driver import driver
 

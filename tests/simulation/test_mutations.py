@@ -11,15 +11,15 @@ from tests.simulation import test_query_options as query_options
 from tests.simulation import test_quorum_reads as quorum_reads
 from tests.simulation import test_scenarios as scenarios
 from tests.simulation import test_wall_clocks as wall_clocks
-from tests.simulation.scheduler import SimulationError
+from tests.support.simulation.scheduler import SimulationError
+from topicring.coordinator.filtered_search import _RoundPlan
 from topicring.coordinator.search import SearchPlan
-from topicring.coordinator.selection import _RoundPlan
+from topicring.protocol.steps import SourcePhase
 from topicring.raft.core import rules
 from topicring.raft.core.progress import LeaseBound
 from topicring.raft.driver.watermark import build_watermark
-from topicring.replica.handoff.steps import SourcePhase
-from topicring.replica.reads import find_readable_interval, scan_table
-from topicring.replica.state import RangeState
+from topicring.replica.reads.freshness import find_readable_interval, scan_table
+from topicring.replica.state.range_state import RangeState
 
 STALE_READ = "has stale or unwritten value"
 
@@ -110,7 +110,7 @@ MUTATIONS = {
         "2 durable copies",
     ),
     "freeze": (
-        "topicring.replica.state.RangeState.writable_interval",
+        "topicring.replica.state.range_state.RangeState.writable_interval",
         property(ignore_freeze),
         scenarios.test_write_after_the_seal_reaches_the_target,
         f"({STALE_READ}|is missing)",  # A query with a filter may be the first to read the key.
@@ -128,7 +128,7 @@ MUTATIONS = {
         STALE_READ,
     ),
     "deduplication": (
-        "topicring.replica.history.RequestHistory.record_outcomes",
+        "topicring.replica.state.history.RequestHistory.record_outcomes",
         lambda *_: None,
         scenarios.test_repeated_registration_does_not_undo_a_deletion_after_a_merge,
         STALE_READ,
@@ -146,19 +146,19 @@ MUTATIONS = {
         "is missing",
     ),
     "batch_coverage": (
-        "topicring.coordinator.selection._RoundPlan.accept_reply",
+        "topicring.coordinator.filtered_search._RoundPlan.accept_reply",
         ignore_selected_interval,
         query_options.test_batch_routed_by_an_outdated_map_covers_the_moved_keys,
         "is missing",
     ),
     "pending_metadata": (
-        "topicring.replica.selection.may_change_hits",
+        "topicring.replica.reads.filtered_search.may_change_hits",
         lambda *_: False,
         functools.partial(query_options.test_pending_metadata_change_is_waited_for, 1),
         "is missing",
     ),
     "pending_write_of_view": (
-        "topicring.replica.selection.Write",
+        "topicring.replica.reads.filtered_search.Write",
         type(None),
         functools.partial(query_options.test_pending_metadata_change_is_waited_for, 2),
         "is missing",

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
+from tests.support.simulation.recovery_harness import LEADER_LOSS_DELAY, sort_leader_last
 from topicring.transport.frames import PROTOCOL_VERSION
 
 # ruff: noqa: F811

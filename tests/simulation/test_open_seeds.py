@@ -1,8 +1,8 @@
 """Seeds of a campaign whose failure is not explained yet."""
 
-from tests.open_bugs import mark_open_bug
-from tests.simulation.run import run_scenario
-from tests.simulation.scenario import generate_scenario
+from tests.support.open_bugs import mark_open_bug
+from tests.support.simulation.run import run_scenario
+from tests.support.simulation.scenario import generate_scenario
 
 
 @mark_open_bug("9.1: not diagnosed", match="a recovery dropped applied entries")

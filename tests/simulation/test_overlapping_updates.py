@@ -7,13 +7,13 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.script import define_script_test, run_script
 from tests.simulation.test_source_deletion import Portal
+from tests.support.simulation.script import define_script_test, run_script
 from topicring.client.refusals import is_state_dependent
 from topicring.coordinator import source_deletion
 from topicring.model.errors import InvalidRequestError, NotFoundError, UnavailableError
 from topicring.model.request_id import compute_guard_key
-from topicring.replica.messages import RowOutcome
+from topicring.protocol.replica_messages import RowOutcome
 
 
 async def list_and_defer(portal, request_id, kept_key=None):
@@ -145,7 +145,9 @@ def test_late_first_copy_deletes_a_registration_from_a_slow_clock_unless_cancell
             guard_key, node = compute_guard_key(deletion_id, None), portal.node
             cancellation = node.peer.coordinator.cancel_request([guard_key], deletion_id, 5.0)
             assert await node.process.run(cancellation) == [None]
-        with mock.patch("tests.simulation.client.generate_request_id", return_value=slow_id):
+        with mock.patch(
+            "tests.support.simulation.client.generate_request_id", return_value=slow_id
+        ):
             key = await portal.register_source(1)
         await portal.delete_source(deletion_id, is_ordered_by_issue_time=True)
         assert await portal.has_key(key) == is_cancelled

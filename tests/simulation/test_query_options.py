@@ -5,13 +5,13 @@ import json
 
 import pytest
 
-from tests.simulation.runtime import SimulatedRuntime
-from tests.simulation.script import define_script_test, run_script
+from tests.support.simulation.runtime import SimulatedRuntime
+from tests.support.simulation.script import define_script_test, run_script
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import UnavailableError
-from topicring.replica import selection
-from topicring.replica.commands import Write
-from topicring.replica.handoff import steps
+from topicring.protocol import steps
+from topicring.protocol.commands import Write
+from topicring.replica.reads import filtered_search
 
 SHORT_TIMEOUT = 0.6
 ALL_ROWS = {"filter": {"publisher": {"prefix": ""}}}
@@ -19,13 +19,13 @@ ALL_ROWS = {"filter": {"publisher": {"prefix": ""}}}
 
 def record_calls(monkeypatch):
     """Return the list that receives each request to a replica."""
-    requests, select_hits = [], selection.SelectionService.select_hits
+    requests, select_hits = [], filtered_search.SelectionService.select_hits
 
     def record_and_select(service, replica, request, *arguments):
         requests.append(request)
         return select_hits(service, replica, request, *arguments)
 
-    monkeypatch.setattr(selection.SelectionService, "select_hits", record_and_select)
+    monkeypatch.setattr(filtered_search.SelectionService, "select_hits", record_and_select)
     return requests
 
 
@@ -104,11 +104,11 @@ def test_batch_sends_each_range_one_message_a_round_and_trains_nothing(monkeypat
     run_script(send_batch, [5, 5, 5])
 
 
-@pytest.mark.parametrize("max_reply_bytes", [1, selection.MAX_REPLY_BYTES])
+@pytest.mark.parametrize("max_reply_bytes", [1, filtered_search.MAX_REPLY_BYTES])
 def test_work_beyond_a_limit_is_deferred_and_stays_exact(monkeypatch, max_reply_bytes):
     """With no work in a slice, every query takes the worker thread and the field indexes."""
-    monkeypatch.setattr(selection, "SLICE_WORK", 1)
-    monkeypatch.setattr(selection, "MAX_REPLY_BYTES", max_reply_bytes)
+    monkeypatch.setattr(filtered_search, "SLICE_WORK", 1)
+    monkeypatch.setattr(filtered_search, "MAX_REPLY_BYTES", max_reply_bytes)
 
     async def query_during_writes(controller):
         client = controller.client
@@ -131,7 +131,7 @@ def test_work_beyond_a_limit_is_deferred_and_stays_exact(monkeypatch, max_reply_
 @pytest.mark.parametrize(
     ("attribute", "value"),
     [
-        ("topicring.replica.selection.MAX_VIEW_COUNT", 0),
+        ("topicring.replica.reads.filtered_search.MAX_VIEW_COUNT", 0),
         ("topicring.runtime.overload.OverloadMonitor.is_lagging", lambda _: True),
     ],
     ids=["views", "lag"],
@@ -163,7 +163,7 @@ def test_search_in_a_worker_is_cancelled_at_its_timeout(monkeypatch):
     async def send_query(controller):
         vector = controller.client.history.get_vector(controller.get_key(KEY_SPACE))
         with monkeypatch.context() as patch:
-            patch.setattr(selection, "SLICE_WORK", 1)
+            patch.setattr(filtered_search, "SLICE_WORK", 1)
             patch.setattr(SimulatedRuntime, "run_at_low_priority", hold_search)
             assert await controller.client.query_many([(vector, 20, ALL_ROWS)]) == [None]
         views = [search.func.__self__ for search in searches]

@@ -1,6 +1,6 @@
 import asyncio
 
-from tests.simulation.script import define_script_test
+from tests.support.simulation.script import define_script_test
 from topicring.model.read_policy import ReadPolicy
 
 

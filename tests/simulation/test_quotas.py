@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from tests.simulation.script import define_script_test
+from tests.support.simulation.script import define_script_test
 from topicring.coordinator.quotas import BURST_SECONDS, CHARGE_ROWS, Charge
 from topicring.model.errors import (
     OverloadedError,

@@ -6,16 +6,16 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from tests.simulation.recovery_harness import RecoveryHarness, get_keys
-from tests.simulation.script import run_script
+from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys
+from tests.support.simulation.script import run_script
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.table import HITS_DECODER
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.query import Query
+from topicring.protocol.commands import Eviction, FloorCorrection, StrictEviction
+from topicring.protocol.replica_messages import SELECT, SelectRequest
 from topicring.raft.core.leader import Leader
 from topicring.recovery.service import _confirm_leadership
-from topicring.replica.commands import Eviction, FloorCorrection, StrictEviction
-from topicring.replica.messages import SELECT, SelectRequest
 
 # As a new leader does with the entries that it finds, and one of release 0.4.0 with all.
 commit_on_two_disks = mock.patch.object(Leader, "_limit_commit_by_copies", lambda _, index: index)

@@ -4,10 +4,10 @@ import asyncio
 import random
 from unittest import mock
 
-from tests.simulation.script import define_script_test
 from tests.simulation.test_disk_reserve import fill_disks
 from tests.simulation.test_health import register_batch
 from tests.simulation.test_limits import set_available_memory
+from tests.support.simulation.script import define_script_test
 from topicring.curve.interval import KEY_BYTES
 from topicring.model.errors import (
     InsufficientStorageError,
@@ -16,10 +16,11 @@ from topicring.model.errors import (
     TooLargeError,
 )
 from topicring.model.request_id import add_request_scope, generate_request_id
+from topicring.protocol.replica_messages import RowOutcome
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
-from topicring.replica import history, record_limits
-from topicring.replica.messages import RowOutcome
 from topicring.replica.space import IDLE_CHECK_PERIOD
+from topicring.replica.state import history
+from topicring.replica.writes import record_limits
 
 
 class Publisher:
@@ -54,7 +55,7 @@ async def test_reused_key_is_refused_once_its_record_is_full(controller):
     publisher = Publisher(controller, "lab")
     request_id = publisher.generate_id()
     batches = [publisher.generate_keys(40) for _ in range(4)]
-    with mock.patch("topicring.replica.state.MAX_RECORD_ROWS", 100):
+    with mock.patch("topicring.replica.state.range_state.MAX_RECORD_ROWS", 100):
         # Concurrently, so that all pass the leader's check before the first is applied.
         results = await asyncio.gather(*(publisher.delete_keys(b, request_id) for b in batches))
         assert results.count({RowOutcome.ABSENT}) == results.count({TooLargeError}) == 2

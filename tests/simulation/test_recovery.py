@@ -10,10 +10,10 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.dispute_support import CONTACT_DELAY, check_dispute, keep_side
-from tests.simulation.loop import ProcessKilledError
-from tests.simulation.network import Partition
-from tests.simulation.recovery_harness import (
+from tests.support.simulation.dispute_support import CONTACT_DELAY, check_dispute, keep_side
+from tests.support.simulation.loop import ProcessKilledError
+from tests.support.simulation.network import Partition
+from tests.support.simulation.recovery_harness import (
     LEADER_LOSS_DELAY,
     RecoveryHarness,
     execute_plan,
@@ -26,9 +26,9 @@ from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
 from topicring.gossip.gossip import Gossip
 from topicring.gossip.store import GossipStore
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
+from topicring.protocol.handoff_messages import PROPOSE_STEP, StepRequest
+from topicring.protocol.steps import Handoff, Participant, Reserve, SourcePhase, TargetPhase
 from topicring.recovery import planner, procedure
-from topicring.replica.handoff.messages import PROPOSE_STEP, StepRequest
-from topicring.replica.handoff.steps import Handoff, Participant, Reserve, SourcePhase, TargetPhase
 
 # If set, the number of seeds for a long run, which also covers every handoff case.
 SEED_COUNT = int(os.environ.get("TOPICRING_RECOVERY_SEEDS", "0"))

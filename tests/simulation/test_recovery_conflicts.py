@@ -5,10 +5,14 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.dispute_support import check_dispute, keep_side
-from tests.simulation.network import Partition
-from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, RecoveryHarness, get_replica
 from tests.simulation.test_recovery import SEED_COUNT
+from tests.support.simulation.dispute_support import check_dispute, keep_side
+from tests.support.simulation.network import Partition
+from tests.support.simulation.recovery_harness import (
+    LEADER_LOSS_DELAY,
+    RecoveryHarness,
+    get_replica,
+)
 from topicring.recovery import procedure
 
 

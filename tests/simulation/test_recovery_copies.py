@@ -5,14 +5,14 @@ import math
 
 import pytest
 
-from tests.simulation.recovery_harness import (
+from tests.simulation.test_recovery import harness  # noqa: F401
+from tests.support.simulation.recovery_harness import (
     LEADER_LOSS_DELAY,
     get_keys,
     get_replica,
     preview_recovery,
     sort_leader_last,
 )
-from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.membership.joiner import Joiner
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.raft.core.errors import StateRollbackError

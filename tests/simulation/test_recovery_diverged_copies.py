@@ -4,12 +4,12 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
-from tests.simulation.recovery_operator import execute_plan, preview_recovery
 from tests.simulation.test_election_evidence import resume_nodes
-from topicring.membership.quarantine_store import CopyOrigin
+from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
+from tests.support.simulation.recovery_operator import execute_plan, preview_recovery
+from topicring.fencing.quarantine_store import CopyOrigin
 from topicring.model.errors import UnavailableError
-from topicring.replica import history
+from topicring.replica.state import history
 
 
 @pytest.fixture

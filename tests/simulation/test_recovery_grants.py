@@ -5,14 +5,14 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation.network import Partition
-from tests.simulation.recovery_harness import (
+from tests.support.simulation.network import Partition
+from tests.support.simulation.recovery_harness import (
     LEADER_LOSS_DELAY,
     RecoveryHarness,
     get_keys,
     sort_leader_last,
 )
-from tests.simulation.recovery_operator import (
+from tests.support.simulation.recovery_operator import (
     create_grant,
     execute_grant,
     execute_plan,

@@ -5,20 +5,20 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation.disk import SimulatedDisk
-from tests.simulation.network import SimulatedNetwork
-from tests.simulation.recovery_harness import (
+from tests.simulation.test_recovery import harness  # noqa: F401
+from tests.simulation.test_retained_copies import lose_other_group
+from tests.support.simulation.disk import SimulatedDisk
+from tests.support.simulation.network import SimulatedNetwork
+from tests.support.simulation.recovery_harness import (
     LEADER_LOSS_DELAY,
     execute_plan,
     get_keys,
     preview_recovery,
     sort_leader_last,
 )
-from tests.simulation.test_recovery import harness  # noqa: F401
-from tests.simulation.test_retained_copies import lose_other_group
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.raft.driver.snapshots import SnapshotManager
-from topicring.raft.storage.disk import DiskFailedError
+from topicring.storage.disk import DiskFailedError
 from topicring.transport.endpoint import Endpoint
 
 # ruff: noqa: F811

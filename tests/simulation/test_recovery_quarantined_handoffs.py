@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from tests.simulation.dispute_support import start_handoff
-from tests.simulation.recovery_harness import sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
-from topicring.replica.handoff.steps import SourcePhase, TargetPhase
+from tests.support.simulation.dispute_support import start_handoff
+from tests.support.simulation.recovery_harness import sort_leader_last
+from topicring.protocol.steps import SourcePhase, TargetPhase
 
 # ruff: noqa: F811
 

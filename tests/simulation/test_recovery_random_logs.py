@@ -4,15 +4,15 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_harness import preview_recovery, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.simulation.test_recovery_diverged_copies import (
     register_later_rows,
     restart_nodes,
     roll_back_majority,
 )
+from tests.support.simulation.recovery_harness import preview_recovery, sort_leader_last
 from topicring.model.errors import UnavailableError
-from topicring.replica import history
+from topicring.replica.state import history
 
 # ruff: noqa: F811
 

@@ -6,10 +6,10 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation.dispute_support import check_dispute, keep_side
-from tests.simulation.network import Partition
-from tests.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
-from tests.simulation.recovery_operator import execute_plan, preview_recovery
+from tests.support.simulation.dispute_support import check_dispute, keep_side
+from tests.support.simulation.network import Partition
+from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
+from tests.support.simulation.recovery_operator import execute_plan, preview_recovery
 from topicring.model.errors import InvalidRequestError, UnavailableError
 from topicring.raft.core.errors import StateRollbackError
 from topicring.recovery.lost_copies import CHECK_PERIOD

@@ -1,11 +1,11 @@
 import asyncio
 from unittest import mock
 
-from tests.simulation.script import define_script_test
+from tests.support.simulation.script import define_script_test
 from topicring.coordinator.leader_locator import LeaderLocator
 from topicring.model.clocks import LEASE_DURATION
 from topicring.model.errors import InvalidRequestError, OutcomeUnknownError, TopicringError
-from topicring.replica.messages import WRITE, Deletion, RowOutcome, WriteRequest
+from topicring.protocol.replica_messages import WRITE, Deletion, RowOutcome, WriteRequest
 
 
 async def delete_absent_key(controller, node, may_relay, key=None):

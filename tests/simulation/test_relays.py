@@ -2,13 +2,13 @@
 
 import asyncio
 
-from tests.open_bugs import mark_open_bug
-from tests.simulation.interface import Shaper
-from tests.simulation.network import Partition
-from tests.simulation.run import apply_load, run_scenario
-from tests.simulation.scenario import build_plain_scenario
-from tests.simulation.script import define_script_test
 from tests.simulation.test_health import get_voters, register_batch
+from tests.support.open_bugs import mark_open_bug
+from tests.support.simulation.interface import Shaper
+from tests.support.simulation.network import Partition
+from tests.support.simulation.run import apply_load, run_scenario
+from tests.support.simulation.scenario import build_plain_scenario
+from tests.support.simulation.script import define_script_test
 
 LINK_IDLE_DURATION = 150.0
 

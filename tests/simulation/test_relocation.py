@@ -3,10 +3,10 @@
 import asyncio
 from unittest import mock
 
-from tests.simulation.script import define_script_test
+from tests.support.simulation.script import define_script_test
 from topicring.balancing.balancer import Balancer, Relocate
 from topicring.balancing.history import STALL_DURATION
-from topicring.replica.handoff.steps import Finish, Release
+from topicring.protocol.steps import Finish, Release
 
 
 async def begin_relocation(controller):

@@ -5,8 +5,8 @@ from collections import Counter
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
-from tests.simulation.script import define_script_test, run_script
+from tests.support.open_bugs import mark_open_bug
+from tests.support.simulation.script import define_script_test, run_script
 
 TIMEOUT = {"convergence_timeout": 120.0}
 

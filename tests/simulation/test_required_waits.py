@@ -4,13 +4,13 @@ import asyncio
 import itertools
 from unittest import mock
 
-from tests.open_bugs import mark_open_bug
-from tests.simulation.run import run_scenario
-from tests.simulation.scenario import build_plain_scenario
-from tests.simulation.script import Controller, define_script_test
-from topicring.membership.liveness import probe_members
+from tests.support.open_bugs import mark_open_bug
+from tests.support.simulation.run import run_scenario
+from tests.support.simulation.scenario import build_plain_scenario
+from tests.support.simulation.script import Controller, define_script_test
+from topicring.health.liveness import probe_members
 from topicring.membership.unknown_slots import BACKGROUND_PROBE_INTERVAL
-from topicring.replica.handoff import steps
+from topicring.protocol import steps
 
 
 async def adopt_keys(controller):
@@ -83,7 +83,7 @@ async def test_diskless_voter_that_is_cut_off_from_its_group_does_not_leave(cont
 
 @define_script_test(5, 5)
 async def test_diskless_voter_that_rejoins_before_the_partition_is_reported_stays(controller):
-    with mock.patch("topicring.membership.liveness.LEADERLESS_AFTER", 3600.0):
+    with mock.patch("topicring.health.liveness.LEADERLESS_AFTER", 3600.0):
         await check_diskless_voter_stays(controller)
 
 

@@ -5,8 +5,8 @@ from unittest import mock
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
-from tests.simulation.script import define_script_test, run_script
+from tests.support.open_bugs import mark_open_bug
+from tests.support.simulation.script import define_script_test, run_script
 from topicring.coordinator.landmarks import LandmarkCache
 from topicring.model.read_policy import ReadPolicy
 

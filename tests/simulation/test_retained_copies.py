@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_harness import get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.simulation.test_recovery_copies import split_without_one_member
+from tests.support.simulation.recovery_harness import get_keys, sort_leader_last
 from topicring.model.errors import UnavailableError
 
 # ruff: noqa: F811

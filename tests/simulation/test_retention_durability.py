@@ -5,17 +5,17 @@ import math
 
 import pytest
 
-from tests.simulation.disk import SimulatedDisk
-from tests.simulation.recovery_harness import (
+from tests.simulation.test_recovery import harness  # noqa: F401
+from tests.support.simulation.disk import SimulatedDisk
+from tests.support.simulation.recovery_harness import (
     LEADER_LOSS_DELAY,
     get_keys,
     preview_recovery,
     sort_leader_last,
 )
-from tests.simulation.test_recovery import harness  # noqa: F401
-from topicring.membership.quarantine_store import QuarantineStore
+from topicring.fencing.quarantine_store import QuarantineStore
 from topicring.model.errors import UnavailableError
-from topicring.raft.storage.disk import DiskFailedError
+from topicring.storage.disk import DiskFailedError
 
 # ruff: noqa: F811
 

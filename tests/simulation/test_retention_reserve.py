@@ -2,9 +2,9 @@
 
 import asyncio
 
-from tests.open_bugs import mark_open_bug
-from tests.simulation.recovery_harness import get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
+from tests.support.open_bugs import mark_open_bug
+from tests.support.simulation.recovery_harness import get_keys, sort_leader_last
 from topicring.replica.space import IDLE_CHECK_PERIOD
 
 # ruff: noqa: F811

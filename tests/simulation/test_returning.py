@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from unittest import mock
 
-from tests.simulation.script import define_script_test
+from tests.support.simulation.script import define_script_test
 from topicring.balancing import placement
 from topicring.balancing.placement import ABSENT_AFTER
 from topicring.raft.core import tracker

@@ -5,13 +5,13 @@ from dataclasses import replace
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
-from tests.simulation.dispute_support import check_dispute, keep_side
-from tests.simulation.election_operator import confirm_election
-from tests.simulation.history import ViolationError
-from tests.simulation.network import Partition
-from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
+from tests.support.open_bugs import mark_open_bug
+from tests.support.simulation.dispute_support import check_dispute, keep_side
+from tests.support.simulation.election_operator import confirm_election
+from tests.support.simulation.history import ViolationError
+from tests.support.simulation.network import Partition
+from tests.support.simulation.recovery_harness import LEADER_LOSS_DELAY, get_keys, sort_leader_last
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import UnavailableError
 

@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_harness import RecoveryHarness, get_keys
-from tests.simulation.recovery_operator import execute_plan, preview_recovery
-from tests.simulation.script import Controller
 from tests.simulation.test_disk_faults import cut_power, start_nodes
 from tests.simulation.test_election_evidence import damage_disks, resume_nodes
+from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys
+from tests.support.simulation.recovery_operator import execute_plan, preview_recovery
+from tests.support.simulation.script import Controller
 from topicring.model.errors import UnavailableError
 
 

@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from tests.simulation.dispute_support import check_dispute, keep_side
-from tests.simulation.recovery_harness import get_keys, preview_recovery, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
+from tests.support.simulation.dispute_support import check_dispute, keep_side
+from tests.support.simulation.recovery_harness import get_keys, preview_recovery, sort_leader_last
 from topicring.model.errors import UnavailableError
 from topicring.recovery import procedure
 

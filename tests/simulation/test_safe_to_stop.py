@@ -1,10 +1,10 @@
 import asyncio
 from unittest import mock
 
-from tests.simulation.script import define_script_test
+from tests.support.simulation.script import define_script_test
 from topicring.cli.status import find_unsafe_reason
-from topicring.raft.storage.disk import DiskSpace
 from topicring.server import views
+from topicring.storage.disk import DiskSpace
 
 
 @define_script_test(5)

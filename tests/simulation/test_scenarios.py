@@ -7,11 +7,11 @@ import asyncio
 
 import pytest
 
-from tests.simulation.script import define_script_test, run_script, skip_fence_check
+from tests.support.simulation.script import define_script_test, run_script, skip_fence_check
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.ring import VOTER_COUNT
-from topicring.replica.commands import Write
-from topicring.replica.handoff import steps
+from topicring.protocol import steps
+from topicring.protocol.commands import Write
 
 
 @define_script_test(5, 5)

@@ -2,12 +2,12 @@
 
 import asyncio
 
-from tests.simulation.recovery_harness import get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
+from tests.support.simulation.recovery_harness import get_keys, sort_leader_last
 from topicring.model.errors import TooLargeError
 from topicring.model.request_id import add_request_scope, generate_request_id
-from topicring.replica.history import SCOPE_OFFSET
-from topicring.replica.messages import RowOutcome
+from topicring.protocol.replica_messages import RowOutcome
+from topicring.protocol.request_records import SCOPE_OFFSET
 
 # ruff: noqa: F811
 
@@ -26,7 +26,7 @@ def test_leader_checks_a_write_under_the_scope_that_it_logs(harness, monkeypatch
     async def run_steps():
         [nodes] = await harness.start_groups(1)
         leader = sort_leader_last(nodes)[-1]
-        monkeypatch.setattr("topicring.replica.state.MAX_RECORD_ROWS", 3)
+        monkeypatch.setattr("topicring.replica.state.range_state.MAX_RECORD_ROWS", 3)
         keys, request_id = get_keys(leader), generate_scoped_id(leader)
         assert await delete_keys(leader, keys[:2], request_id) == [RowOutcome.APPLIED] * 2
         results = await delete_keys(leader, keys[2:4], request_id)

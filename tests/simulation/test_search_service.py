@@ -1,10 +1,10 @@
 import asyncio
 import math
 
-from tests.simulation.script import define_script_test
+from tests.support.simulation.script import define_script_test
 from topicring.curve.interval import KEY_SPACE, Interval, increment_key
-from topicring.replica.commands import Write
-from topicring.replica.messages import SCAN, SEARCH, Redirect, ScanRequest, SearchRequest
+from topicring.protocol.commands import Write
+from topicring.protocol.replica_messages import SCAN, SEARCH, Redirect, ScanRequest, SearchRequest
 
 
 @define_script_test(5, 5)

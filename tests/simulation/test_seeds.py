@@ -10,11 +10,11 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulation.faults import DEFAULT_FAULTS
-from tests.simulation.mistaken_recovery import MISTAKEN_RECOVERY
-from tests.simulation.rollbacks import ROLLBACK_FAULTS
-from tests.simulation.run import apply_load, run_scenario, start_ring
-from tests.simulation.scenario import generate_scenario
+from tests.support.simulation.faults import DEFAULT_FAULTS
+from tests.support.simulation.mistaken_recovery import MISTAKEN_RECOVERY
+from tests.support.simulation.rollbacks import ROLLBACK_FAULTS
+from tests.support.simulation.run import apply_load, run_scenario, start_ring
+from tests.support.simulation.scenario import generate_scenario
 from topicring.transport.calls import Call
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.curve.interval import KEY_SPACE
-from topicring.membership.fence import Fence
+from topicring.fencing.fence import Fence
 
 # ruff: noqa: F811
 

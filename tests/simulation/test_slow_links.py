@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from tests.simulation.scenario import MIN_BYTES_PER_SECOND
-from tests.simulation.script import run_script
-from topicring.replica.handoff.steps import Stage
+from tests.support.simulation.scenario import MIN_BYTES_PER_SECOND
+from tests.support.simulation.script import run_script
+from topicring.protocol.steps import Stage
 
 LARGE_RANGES = {"initial_row_count": 10_000, "metadata_bytes": 900, "uniform_fraction": 1.0}
 

@@ -2,15 +2,15 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_operator import recover_blocked_groups
-from tests.simulation.script import define_script_test
 from tests.simulation.test_reads_from_two_disks import commit_on_two_disks
+from tests.support.simulation.recovery_operator import recover_blocked_groups
+from tests.support.simulation.script import define_script_test
 from topicring.client.refusals import is_state_dependent
 from topicring.coordinator import source_deletion
 from topicring.coordinator.source_deletion import SourceSelector
 from topicring.model.errors import InvalidRequestError, NotFoundError, UnavailableError
 from topicring.model.request_id import compute_guard_key, generate_request_id
-from topicring.replica.messages import RowOutcome
+from topicring.protocol.replica_messages import RowOutcome
 
 
 class Portal:

@@ -5,18 +5,20 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
-from tests.simulation.script import define_script_test, run_script
 from tests.simulation.test_disk_reserve import fill_disks
 from tests.simulation.test_source_deletion import Portal
+from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
+from tests.support.simulation.script import define_script_test, run_script
 from topicring.balancing.balancer import build_split_cut
 from topicring.balancing.cuts import find_edge
 from topicring.coordinator.source_deletion import SourceSelector
 from topicring.coordinator.writes import SupersededError
 from topicring.model.errors import NotFoundError, UnavailableError
 from topicring.model.source_markers import ALL_SOURCES, compute_marker_key, compute_marker_prefix
-from topicring.replica import history, record_limits, service
-from topicring.replica.messages import MarkerReply, RowOutcome
+from topicring.protocol.replica_messages import MarkerReply, RowOutcome
+from topicring.replica import service
+from topicring.replica.state import history
+from topicring.replica.writes import record_limits
 
 
 def create_remote_portal(controller):

@@ -2,8 +2,8 @@ import asyncio
 
 import pytest
 
-from tests.simulation.script import run_script
 from tests.simulation.test_health import get_impairment, get_voters, limit_write_stall
+from tests.support.simulation.script import run_script
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tests.simulation.script import define_script_test
+from tests.support.simulation.script import define_script_test
 from topicring.gossip.store import STATE_NAME, WRITE_RETRY_INTERVAL
 
 

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from tests.simulation.script import define_script_test, run_script
 from tests.simulation.test_disk_faults import cut_power, start_nodes
+from tests.support.simulation.script import define_script_test, run_script
 
 
 async def remove_by_notice(controller, node):

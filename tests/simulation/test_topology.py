@@ -6,10 +6,10 @@ from unittest import mock
 
 from tests.simulation.load.ring import Layout, restore_balanced_ring
 from tests.simulation.load.traffic import Traffic
-from tests.simulation.network import Partition
-from tests.simulation.run import run_scenario
+from tests.support.simulation.network import Partition
+from tests.support.simulation.run import run_scenario
 from topicring.gossip.gossip import SEED_PROBABILITY
-from topicring.replica.messages import GET_LANDMARKS
+from topicring.protocol.replica_messages import GET_LANDMARKS
 from topicring.transport.pool import IDLE_TIMEOUT, SWEEP_INTERVAL
 
 LAYOUT = Layout(region_count=2, group_count=4, hosts_per_region=8, rows_per_range=200)

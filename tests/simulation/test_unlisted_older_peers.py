@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.test_recovery import harness  # noqa: F401
+from tests.support.open_bugs import mark_open_bug
 from topicring.server.views import describe_ring
 from topicring.transport.frames import PROTOCOL_VERSION
 

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tests.simulation.script import define_script_test
+from tests.support.simulation.script import define_script_test
 
 
 @define_script_test(10)

@@ -3,18 +3,18 @@
 import numpy as np
 import pytest
 
-from tests.simulation.run import run_scenario
-from tests.simulation.scenario import build_plain_scenario
-from tests.simulation.scheduler import SimulationError
+from tests.support.simulation.run import run_scenario
+from tests.support.simulation.scenario import build_plain_scenario
+from tests.support.simulation.scheduler import SimulationError
 from topicring.coordinator import source_deletion
-from topicring.replica import writes
-from topicring.replica.messages import GUARD_PREFIX
+from topicring.protocol.replica_messages import GUARD_PREFIX
+from topicring.replica.writes import commit
 
 SCENARIO = build_plain_scenario(request_rate=1.0, update_share=10.0, duration=20.0)
 
 
 def test_unconditional_deletions_are_detected(monkeypatch):
-    monkeypatch.setattr(writes, "_check_condition", lambda *_: np.zeros(1, bool))
+    monkeypatch.setattr(commit, "_check_condition", lambda *_: np.zeros(1, bool))
     with pytest.raises(SimulationError, match="overlapping updates left"):
         run_scenario(SCENARIO)
 

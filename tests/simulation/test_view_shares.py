@@ -6,14 +6,14 @@ from unittest import mock
 
 from msgspec.structs import astuple
 
-from tests.simulation.runtime import SimulatedRuntime
-from tests.simulation.script import define_script_test
+from tests.support.simulation.runtime import SimulatedRuntime
+from tests.support.simulation.script import define_script_test
 from topicring.coordinator.admission import estimate_read
+from topicring.coordinator.filtered_search import _RoundPlan
 from topicring.coordinator.search import QueryAnswer
-from topicring.coordinator.selection import _RoundPlan
 from topicring.model.query import Query
-from topicring.replica.messages import SELECT, SelectRequest
-from topicring.replica.selection import SelectionService
+from topicring.protocol.replica_messages import SELECT, SelectRequest
+from topicring.replica.reads.filtered_search import SelectionService
 
 
 async def check_light_client_is_answered(

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_harness import RecoveryHarness, sort_leader_last
-from tests.simulation.script import define_script_test, run_script
+from tests.support.simulation.recovery_harness import RecoveryHarness, sort_leader_last
+from tests.support.simulation.script import define_script_test, run_script
 from topicring.model.errors import ClockSkewError, InvalidRequestError, RequestExpiredError
 from topicring.model.request_id import generate_request_id
 

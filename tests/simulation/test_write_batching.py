@@ -1,9 +1,9 @@
 import asyncio
 from unittest import mock
 
-from tests.simulation.script import define_script_test
 from tests.simulation.test_relayed_writes import delete_absent_key
-from topicring.replica.messages import RowOutcome
+from tests.support.simulation.script import define_script_test
+from topicring.protocol.replica_messages import RowOutcome
 from topicring.runtime.overload import TARGET_LAG, OverloadMonitor
 
 

@@ -21,9 +21,9 @@ from topicring.cli.peer_connection import open_endpoint
 from topicring.cli.trust_session import connect_session
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.model.ring import COPY_COUNT, RingId
+from topicring.protocol.method import NotSentError
 from topicring.runtime.environment import SystemRuntime
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import NotSentError
 from topicring.trust.authority import Authority
 from topicring.trust.founding_ticket import check_declarations, discard_ticket, spend_ticket
 from topicring.trust.ring_file import RingFile, read_ring_file, write_ring_file

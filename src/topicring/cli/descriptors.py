@@ -16,8 +16,8 @@ from topicring.cli.options import (
 )
 from topicring.cli.terminal import check_standard_stream, print_json, print_line
 from topicring.client.errors import BulkWriteError, PartialDeletionError
-from topicring.client.files.field_removal import FieldRemovals, fetch_metadata
 from topicring.client.sync_client import Client
+from topicring.files.field_removal import FieldRemovals, fetch_metadata
 from topicring.model import api
 from topicring.model.descriptor import parse_id, validate_publisher
 from topicring.model.errors import ForbiddenError, TopicringError

@@ -5,10 +5,10 @@ from collections.abc import Iterable, Sequence
 from topicring.cli.trust_session import TrustSession
 from topicring.model.errors import InvalidRequestError
 from topicring.model.ring import PeerInfo
+from topicring.protocol.method import CallError
 from topicring.runtime.tasks import gather_results
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.hello import HELLO_TIMEOUT
-from topicring.transport.method import CallError
 from topicring.trust.authority import Authority
 from topicring.trust.renewal import Renewer
 from topicring.trust.ring_file import RingFile

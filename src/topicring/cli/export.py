@@ -23,11 +23,11 @@ from topicring.cli.options import add_client_options
 from topicring.cli.progress import show_progress
 from topicring.cli.query import PARTIAL_EXIT_CODE
 from topicring.cli.terminal import check_standard_stream, print_json, print_line
-from topicring.client.files.export_record import ANY_PUBLISHER
-from topicring.client.files.exporting import ExportResult, export_descriptors, open_atomically
-from topicring.client.files.formats import GZIP_SUFFIXES, FileFormat
-from topicring.client.files.streams import BlockingWriter, find_descriptor_path
 from topicring.client.sync_client import Client
+from topicring.files.export_record import ANY_PUBLISHER
+from topicring.files.exporting import ExportResult, export_descriptors, open_atomically
+from topicring.files.formats import GZIP_SUFFIXES, FileFormat
+from topicring.files.streams import BlockingWriter, find_descriptor_path
 from topicring.model.api import parse_key_range
 from topicring.runtime.files import is_directory, path_exists
 

@@ -8,9 +8,9 @@ from typing import get_args
 
 import click
 
-from topicring.client.files.decoders import DECODERS
-from topicring.client.files.formats import FileFormat, get_file_format
-from topicring.client.files.signatures import describe_unsupported_file
+from topicring.files.decoders import DECODERS
+from topicring.files.formats import FileFormat, get_file_format
+from topicring.files.signatures import describe_unsupported_file
 
 STANDARD_STREAM = Path("-")
 

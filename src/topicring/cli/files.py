@@ -22,20 +22,20 @@ from topicring.cli.interruption import report_interruption
 from topicring.cli.options import add_client_options, read_claims
 from topicring.cli.progress import show_progress
 from topicring.cli.terminal import check_standard_stream, escape_text, print_json, print_line
-from topicring.client.files.formats import (
+from topicring.client.sync_client import Client
+from topicring.files.formats import (
     GZIP_SUFFIXES,
     FileFormat,
     InvalidFileError,
     ProgressCallback,
     ReadOptions,
 )
-from topicring.client.files.importing import import_file
-from topicring.client.files.limits import WriteLimits
-from topicring.client.files.numbers import SEPARATOR_NAMES
-from topicring.client.files.publishers import PublisherResolver
-from topicring.client.files.reader import DescriptorReader
-from topicring.client.files.syncing import Change, SyncOptions, SyncPlan, plan_sync
-from topicring.client.sync_client import Client
+from topicring.files.importing import import_file
+from topicring.files.limits import WriteLimits
+from topicring.files.numbers import SEPARATOR_NAMES
+from topicring.files.publishers import PublisherResolver
+from topicring.files.reader import DescriptorReader
+from topicring.files.syncing import Change, SyncOptions, SyncPlan, plan_sync
 from topicring.model.topic_space import check_topic_space
 
 _SEPARATORS = {name: separator for separator, name in SEPARATOR_NAMES.items()}

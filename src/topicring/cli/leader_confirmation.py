@@ -11,7 +11,7 @@ import msgspec
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo, RangeRecord
-from topicring.replica.messages import IS_CURRENT
+from topicring.protocol.replica_messages import IS_CURRENT
 from topicring.runtime.tasks import gather_results
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.forwarding import FORWARD, RELAYED_TIMEOUT_FRACTION, Forward

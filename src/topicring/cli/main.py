@@ -10,7 +10,7 @@ from typing import Any
 
 import click
 
-from topicring.client.files.streams import BlockingWriter
+from topicring.files.streams import BlockingWriter
 from topicring.model.errors import TopicringError
 from topicring.server.signals import handle_startup_signals
 

@@ -4,7 +4,7 @@ import contextlib
 import sys
 from collections.abc import Iterator
 
-from topicring.client.files.formats import ProgressCallback, ignore_progress
+from topicring.files.formats import ProgressCallback, ignore_progress
 
 
 @contextlib.contextmanager

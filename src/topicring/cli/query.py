@@ -19,9 +19,9 @@ from topicring.cli.options import (
 )
 from topicring.cli.terminal import escape_text, format_range, print_json, print_line, print_table
 from topicring.client.errors import PartialResultError
-from topicring.client.files.spreadsheet import escape_cell
 from topicring.client.queries import Distinct
 from topicring.client.sync_client import Client
+from topicring.files.spreadsheet import escape_cell
 from topicring.model.api import DEFAULT_K, MAX_K, Hit, QueryResponse
 
 PARTIAL_EXIT_CODE = 3

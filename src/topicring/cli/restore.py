@@ -6,11 +6,11 @@ import click
 
 from topicring.cli.files import add_input_options, add_plan_options, execute_plan
 from topicring.cli.options import add_client_options
-from topicring.client.files.limits import WriteLimits
-from topicring.client.files.reader import DescriptorReader
-from topicring.client.files.restoring import plan_restore
-from topicring.client.files.syncing import SyncOptions
 from topicring.client.sync_client import Client
+from topicring.files.limits import WriteLimits
+from topicring.files.reader import DescriptorReader
+from topicring.files.restoring import plan_restore
+from topicring.files.syncing import SyncOptions
 
 
 @click.command("restore")

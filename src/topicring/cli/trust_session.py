@@ -12,7 +12,6 @@ from topicring.cli.leader_confirmation import is_leader_confirmed
 from topicring.cli.peer_connection import open_endpoint
 from topicring.curve.interval import KEY_SPACE
 from topicring.curve.interval_set import IntervalSet
-from topicring.gossip.messages import FETCH, FetchRequest
 from topicring.model.errors import (
     InvalidRequestError,
     TopicringError,
@@ -20,7 +19,9 @@ from topicring.model.errors import (
     UnavailableError,
 )
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord, RingId, get_live_members
-from topicring.replica.messages import COUNT_ROWS, IS_CURRENT, CountReply, CountRequest
+from topicring.protocol.gossip_messages import FETCH, FetchRequest
+from topicring.protocol.method import CallError, Method, NoReplyError, Reply, Request
+from topicring.protocol.replica_messages import COUNT_ROWS, IS_CURRENT, CountReply, CountRequest
 from topicring.runtime.tasks import gather_results
 from topicring.server.renewals import (
     INSTALL_CERTIFICATE,
@@ -30,7 +31,6 @@ from topicring.server.renewals import (
 )
 from topicring.server.revocations import OFFER_REVOCATIONS, RESERVE_REVOCATIONS, Reservation
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import CallError, Method, NoReplyError, Reply, Request
 from topicring.trust.authority import Authority
 from topicring.trust.founding_ticket import discard_ticket
 from topicring.trust.renewal import Renewer

@@ -118,7 +118,7 @@ def _check_axis_labels(manifest: Manifest) -> None:
 
 
 def _load_sample(manifest: Manifest, options: Mapping[str, Any]) -> "Vectors":
-    from topicring.client.files.sampling import read_sample
+    from topicring.files.sampling import read_sample
     from topicring.model.fitting import prepare_sample
 
     sample = options["sample"]

@@ -12,8 +12,8 @@ import msgspec
 
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.model.read_policy import RadiusPrediction
-from topicring.raft.storage import watermark
 from topicring.runtime.files import list_paths, path_exists, write_private_file
+from topicring.storage import watermark
 from topicring.trust.credentials import Credentials
 
 

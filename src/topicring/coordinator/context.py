@@ -12,10 +12,10 @@ from topicring.coordinator.prediction import RadiusPredictor
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import Interval
 from topicring.gossip.gossip import Gossip
-from topicring.membership.messages import CHECK_LINKS
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import GroupId, PeerInfo
+from topicring.protocol.membership_messages import CHECK_LINKS
 from topicring.routing.breaker import BreakerTable
 from topicring.routing.hedging import HedgeDelay, RetryBudget
 from topicring.routing.replicas import ReplicaSelector

@@ -12,12 +12,12 @@ from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.deletions import check_deletions
 from topicring.coordinator.fair_queue import Ticket
 from topicring.coordinator.fanout import run_read
+from topicring.coordinator.filtered_search import BatchSearch
 from topicring.coordinator.leases import ReadClock
 from topicring.coordinator.publishers import count_descriptors
 from topicring.coordinator.quotas import QuotaEnforcer
 from topicring.coordinator.scan import run_scan
 from topicring.coordinator.search import QueryAnswer, start_search
-from topicring.coordinator.selection import BatchSearch
 from topicring.coordinator.source_deletion import SourceSelector, delete_source
 from topicring.coordinator.writes import (
     AbandonmentCheck,
@@ -34,7 +34,7 @@ from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.query import Query
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
-from topicring.replica.messages import ScanRequest
+from topicring.protocol.replica_messages import ScanRequest
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
 

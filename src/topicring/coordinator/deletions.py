@@ -23,7 +23,7 @@ from topicring.curve.interval_set import IntervalSet
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, RangeRecord
 from topicring.model.versions import PROTOCOL_VERSION_6
-from topicring.replica.messages import (
+from topicring.protocol.replica_messages import (
     CHECK_DELETIONS,
     DeletionCheckReply,
     DeletionCheckRequest,

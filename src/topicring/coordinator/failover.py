@@ -9,7 +9,7 @@ from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorCont
 from topicring.curve.interval import Interval
 from topicring.model.errors import OverloadedError
 from topicring.model.ring import PeerInfo, RangeRecord
-from topicring.replica.messages import Redirect
+from topicring.protocol.replica_messages import Redirect
 from topicring.routing.breaker import PROBE_INTERVAL, CircuitBreaker
 
 # A range is overloaded once this many of its members shed a read: as many as there are partners.

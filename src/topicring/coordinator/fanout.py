@@ -20,7 +20,8 @@ from topicring.curve.interval import Interval
 from topicring.model.clocks import LeaseMode
 from topicring.model.errors import OverloadedError, TopicringError
 from topicring.model.ring import PeerInfo, RangeRecord
-from topicring.replica.messages import (
+from topicring.protocol.method import Method
+from topicring.protocol.replica_messages import (
     ClientSelectRequest,
     CountReply,
     CountRequest,
@@ -36,7 +37,6 @@ from topicring.replica.messages import (
 )
 from topicring.routing.hedging import HedgeDelay
 from topicring.transport.calls import resolve_future
-from topicring.transport.method import Method
 
 MAX_STALL_DELAY = 0.25
 # A peer that reaches none of this many ranges is probably cut off, and asks no further ones.

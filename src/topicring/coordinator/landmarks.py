@@ -12,8 +12,8 @@ from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import GroupId, RangeRecord
-from topicring.replica.landmarks import MIN_AGE, CachedLandmarks
-from topicring.replica.messages import GET_LANDMARKS
+from topicring.protocol.replica_messages import GET_LANDMARKS
+from topicring.replica.reads.landmarks import MIN_AGE, CachedLandmarks
 from topicring.routing.replicas import ReplicaSelector
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import run_concurrently

@@ -3,7 +3,7 @@
 from topicring.coordinator.context import CoordinatorContext
 from topicring.model.errors import OverloadedError, TopicringError
 from topicring.model.ring import Member, PeerInfo, RangeRecord
-from topicring.transport.method import NoReplyError, NotSentError
+from topicring.protocol.method import NoReplyError, NotSentError
 
 
 class LeaderLocator:

@@ -16,8 +16,8 @@ from typing import Generic, TypeVar
 from topicring.model.clocks import CLOCK_QUORUM, ClockReading
 from topicring.model.errors import TopicringError
 from topicring.model.ring import Member, PeerInfo
+from topicring.protocol.replica_messages import READ_CLOCK, LeaseClaim
 from topicring.raft.core import rules
-from topicring.replica.messages import READ_CLOCK, LeaseClaim
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
 

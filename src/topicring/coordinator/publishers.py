@@ -8,7 +8,7 @@ from topicring.coordinator.key_space import KeySpacePlan
 from topicring.curve.interval import Interval
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import RangeRecord
-from topicring.replica.messages import COUNT_ROWS, CountReply, CountRequest
+from topicring.protocol.replica_messages import COUNT_ROWS, CountReply, CountRequest
 
 
 async def count_descriptors(

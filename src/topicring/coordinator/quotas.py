@@ -27,7 +27,7 @@ from topicring.model.errors import (
     UnavailableError,
 )
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
-from topicring.transport.method import Method, Sender
+from topicring.protocol.method import Method, Sender
 
 BURST_SECONDS = 10
 CHARGE_TIMEOUT = 2.0

@@ -11,7 +11,7 @@ from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import UnavailableError
 from topicring.model.keys import split_keys
 from topicring.model.ring import RangeRecord
-from topicring.replica.messages import SCAN, LogPosition, ScanReply, ScanRequest
+from topicring.protocol.replica_messages import SCAN, LogPosition, ScanReply, ScanRequest
 
 MAX_PAGE_BYTES = 2 << 20  # The event loop copies a page several times.
 

@@ -15,7 +15,7 @@ from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import RangeRecord
-from topicring.replica.messages import SEARCH, RawHit, SearchReply, SearchRequest
+from topicring.protocol.replica_messages import SEARCH, RawHit, SearchReply, SearchRequest
 
 # Until there are k hits, each round asks this many times as many ranges as the last.
 WIDENING_FACTOR = 4

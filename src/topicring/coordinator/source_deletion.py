@@ -36,7 +36,7 @@ from topicring.model.errors import (
 from topicring.model.keys import split_keys
 from topicring.model.request_id import compute_guard_key
 from topicring.model.source_markers import compute_marker_key
-from topicring.replica.messages import (
+from topicring.protocol.replica_messages import (
     GUARD_PREFIX,
     MARKER_PUBLISHER,
     LogPosition,

@@ -21,7 +21,7 @@ from topicring.model.source_markers import (
     compute_marker_prefix,
     decode_origin,
 )
-from topicring.replica.messages import LIST_MARKERS, MarkerReply, MarkerRequest
+from topicring.protocol.replica_messages import LIST_MARKERS, MarkerReply, MarkerRequest
 
 # Of the registration's timeout. The rows that need no marker are still written afterwards.
 MARKER_TIMEOUT_FRACTION = 0.5

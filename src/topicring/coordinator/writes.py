@@ -36,7 +36,8 @@ from topicring.model.errors import (
 from topicring.model.keys import sort_unique_keys, split_keys
 from topicring.model.request_id import get_issue_time
 from topicring.model.ring import GroupId, PeerInfo
-from topicring.replica.messages import (
+from topicring.protocol.method import NoReplyError, NotSentError
+from topicring.protocol.replica_messages import (
     MAX_DELETED_KEYS,
     MAX_WRITE_BYTES,
     NO_PUBLISHER,
@@ -52,7 +53,6 @@ from topicring.replica.messages import (
     build_write_call,
     may_delete,
 )
-from topicring.transport.method import NoReplyError, NotSentError
 
 RowResult = RowOutcome | TopicringError
 # None if the cancelled write has had no effect on the key, and CONFLICT if it may have had one.

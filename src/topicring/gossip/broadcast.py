@@ -3,13 +3,13 @@
 import asyncio
 from collections.abc import Callable
 
-from topicring.gossip.messages import (
+from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.protocol.gossip_messages import (
     ANNOUNCE,
     Announcement,
     SharedItem,
     encode_update,
 )
-from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.runtime.tasks import Signal
 from topicring.transport.endpoint import Endpoint
 

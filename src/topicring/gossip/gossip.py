@@ -14,9 +14,9 @@ from topicring.gossip.range_map import RangeMap
 from topicring.gossip.store import GossipStore, SetMerger
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord
-from topicring.raft.storage.disk import Disk
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import Signal, TaskSet
+from topicring.storage.disk import Disk
 from topicring.transport.endpoint import Endpoint
 
 logger = logging.getLogger(__name__)

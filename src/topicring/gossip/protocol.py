@@ -9,7 +9,12 @@ from collections.abc import Iterable
 
 from topicring.gossip.broadcast import Outbox
 from topicring.gossip.changes import is_significant_change, is_structural_change
-from topicring.gossip.messages import (
+from topicring.gossip.partners import Partners
+from topicring.gossip.range_map import RangeMap
+from topicring.gossip.store import GossipStore
+from topicring.model.errors import TopicringError
+from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.protocol.gossip_messages import (
     ANNOUNCE,
     COMPARE,
     FETCH,
@@ -23,14 +28,9 @@ from topicring.gossip.messages import (
     encode_update,
     split_fingerprints,
 )
-from topicring.gossip.partners import Partners
-from topicring.gossip.range_map import RangeMap
-from topicring.gossip.store import GossipStore
-from topicring.model.errors import TopicringError
-from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.protocol.method import Sender
 from topicring.runtime.tasks import TaskSet
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import Sender
 
 LEADER_BATCH_INTERVAL = 0.25
 MEMBER_BATCH_INTERVAL = 1.0

@@ -6,11 +6,11 @@ from collections.abc import Callable, Iterable
 import msgspec
 import xxhash
 
-from topicring.gossip.messages import SharedItem
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import PeerInfo, RingId
-from topicring.raft.storage.disk import Disk, DiskFailedError
+from topicring.protocol.gossip_messages import SharedItem
 from topicring.runtime.tasks import Signal
+from topicring.storage.disk import Disk, DiskFailedError
 
 logger = logging.getLogger(__name__)
 

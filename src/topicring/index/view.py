@@ -8,7 +8,7 @@ import numpy as np
 
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.curve.jit import bind_on_first_call
-from topicring.index import selection
+from topicring.index import filtered_search
 from topicring.index.columns import Columns
 from topicring.index.field_index import estimate_build_work, find_candidates, select_rows
 from topicring.index.segment import Segment, list_columns
@@ -28,10 +28,10 @@ MAX_UNMASKED_WORK = 200_000
 _LOOKUP_WORK = 2_000
 _BEFORE_ALL = -math.inf, bytes(KEY_BYTES)
 
-_create_selector = bind_on_first_call(selection.create_selector)
-_set_filter = bind_on_first_call(selection.set_filter)
-_set_rows = bind_on_first_call(selection.set_rows)
-_select_hits = bind_on_first_call(selection.select_hits)
+_create_selector = bind_on_first_call(filtered_search.create_selector)
+_set_filter = bind_on_first_call(filtered_search.set_filter)
+_set_rows = bind_on_first_call(filtered_search.set_rows)
+_select_hits = bind_on_first_call(filtered_search.select_hits)
 
 
 class Selection(NamedTuple):
@@ -99,7 +99,7 @@ class TableView:
             for index, segment in enumerate(self._segments):
                 if len(segment.states) >= MIN_INDEXED_ROWS and index not in self._listed_segments:
                     mask = select_rows(segment, query.filter, self._check_cancelled)
-                    selection.set_mask(self._selector, index, mask)
+                    filtered_search.set_mask(self._selector, index, mask)
                     if np.count_nonzero(mask) <= len(mask) // SPARSE_DIVISOR:
                         _set_rows(self._selector, index, np.flatnonzero(mask))
             self._mask_due_work, self._missing_fields = sys.maxsize, []
@@ -139,5 +139,5 @@ def warm_up_view() -> None:
     segment = Segment(1, 1, 0)  # Its only row counts as deleted.
     view = TableView([segment], list_columns([segment]), 1, False, is_frozen=True)
     view.search(Query(bytes(4), 1), KEY_SPACE)
-    selection.set_mask(view._selector, 0, np.zeros(1, np.bool_))
+    filtered_search.set_mask(view._selector, 0, np.zeros(1, np.bool_))
     _set_rows(view._selector, 0, np.zeros(0, np.int64))

@@ -9,17 +9,16 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from topicring.model.ring import GroupId, MemberId, PeerInfo, generate_id
+from topicring.protocol.raft_messages import Append, Stamp, VoteRequest
+from topicring.protocol.raft_methods import SEND_MESSAGE, Envelope
+from topicring.protocol.raft_state import WatermarkEvidence
 from topicring.raft.core import rules
 from topicring.raft.core.campaign import build_copyless_vote
-from topicring.raft.core.forks import Stamp
-from topicring.raft.core.messages import Append, VoteRequest
 from topicring.raft.core.silence import NewestCandidate
-from topicring.raft.core.state import WatermarkEvidence
-from topicring.raft.driver.messages import SEND_MESSAGE, Envelope
 from topicring.raft.driver.tombstones import TombstoneStore
 from topicring.raft.driver.watermark import decode_watermark
-from topicring.raft.storage.disk import Identity
 from topicring.replica.context import ReplicaContext
+from topicring.storage.disk import Identity
 
 # Longer than the pause between two campaigns of one candidate.
 _VOTE_LIFETIME = 15.0

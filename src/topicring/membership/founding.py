@@ -9,13 +9,6 @@ import logging
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
-from topicring.membership.messages import (
-    CREATE_GROUP,
-    OFFER_MEMBERSHIP,
-    RESERVE_FOUNDER,
-    FoundRequest,
-    OfferRequest,
-)
 from topicring.model.errors import InvalidRequestError
 from topicring.model.ring import (
     COPY_COUNT,
@@ -27,11 +20,18 @@ from topicring.model.ring import (
     generate_id,
 )
 from topicring.model.slots import assign_slots
+from topicring.protocol.membership_messages import (
+    CREATE_GROUP,
+    OFFER_MEMBERSHIP,
+    RESERVE_FOUNDER,
+    FoundRequest,
+    OfferRequest,
+)
+from topicring.protocol.method import CallError
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import gather_results
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.hello import HELLO_TIMEOUT, Hello
-from topicring.transport.method import CallError
 
 logger = logging.getLogger(__name__)
 

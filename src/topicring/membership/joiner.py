@@ -10,16 +10,17 @@ from collections.abc import Callable, Iterable, Sequence
 from topicring.balancing.balancer import choose_group
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.leadership.reconfigurator import ADDRESS_CHECK_TIMEOUT
-from topicring.membership.messages import JOIN_GROUP, JoinReply, JoinRequest
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord, generate_id
-from topicring.raft.driver.machine import COPY_MARGIN_SHARE, MEMORY_MARGIN_BYTES, StateSize
-from topicring.raft.storage.disk import Identity
+from topicring.protocol.membership_messages import JOIN_GROUP, JoinReply, JoinRequest
+from topicring.protocol.method import CallError
+from topicring.protocol.state_size import StateSize
+from topicring.raft.driver.machine import COPY_MARGIN_SHARE, MEMORY_MARGIN_BYTES
 from topicring.replica.context import ReplicaContext
 from topicring.replica.group_caller import GroupCaller
 from topicring.runtime.diagnostics import ActiveWarning, format_bytes
+from topicring.storage.disk import Identity
 from topicring.transport.hello import DuplicateNameError, describe_duplicate
-from topicring.transport.method import CallError
 
 logger = logging.getLogger(__name__)
 

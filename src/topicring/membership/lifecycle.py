@@ -9,21 +9,21 @@ from collections.abc import Awaitable, Callable
 import msgspec
 
 from topicring.curve.interval import KEY_SPACE, Interval
+from topicring.fencing.fences import FenceSet
+from topicring.fencing.quarantine_store import CopyOrigin, QuarantineStore
+from topicring.fencing.retention import CopyRetention, RetentionSpaceError
 from topicring.gossip.gossip import Gossip
 from topicring.membership.elector import CopylessElector
-from topicring.membership.fences import FenceSet
 from topicring.membership.joiner import Joiner
 from topicring.membership.locator import MemberLocator
 from topicring.membership.membership import Membership
-from topicring.membership.messages import FoundRequest, JoinReply, RemovalNotice
-from topicring.membership.quarantine_store import CopyOrigin, QuarantineStore
-from topicring.membership.retention import CopyRetention, RetentionSpaceError
 from topicring.membership.unknown_slots import UnknownSlots
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, generate_id
+from topicring.protocol.membership_messages import FoundRequest, JoinReply, RemovalNotice
+from topicring.protocol.raft_state import Configuration, Lineage, Position, WatermarkEvidence
 from topicring.raft.core.errors import IdExpiredError, StateRollbackError
 from topicring.raft.core.forks import ForkLostError, RivalForkError
-from topicring.raft.core.state import Configuration, Lineage, Position, WatermarkEvidence
 from topicring.raft.driver.startup import (
     create_founder,
     create_learner,
@@ -31,12 +31,12 @@ from topicring.raft.driver.startup import (
     replace_with_founder,
 )
 from topicring.raft.driver.tombstones import TombstoneStore
-from topicring.raft.storage.disk import DiskFailedError, Identity, StoredReplica
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
-from topicring.replica.state import RangeState
+from topicring.replica.state.range_state import RangeState
 from topicring.runtime.tasks import Signal, TaskSet
+from topicring.storage.disk import DiskFailedError, Identity, StoredReplica
 from topicring.transport.hello import DuplicateNameError
 
 logger = logging.getLogger(__name__)

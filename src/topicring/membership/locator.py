@@ -8,12 +8,12 @@ trust: once a dial succeeds, every message to that name uses the link, in both d
 import asyncio
 
 from topicring.gossip.range_map import RangeMap
-from topicring.membership.messages import LOCATE_PEERS, LocateReply
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
+from topicring.protocol.membership_messages import LOCATE_PEERS, LocateReply
+from topicring.protocol.method import Sender
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
-from topicring.transport.method import Sender
 
 CALL_TIMEOUT = 1.5
 

@@ -4,36 +4,36 @@ import asyncio
 import contextlib
 import logging
 
+from topicring.fencing.fence_check import FenceCheck
+from topicring.fencing.fences import FenceSet
 from topicring.gossip.gossip import Gossip
-from topicring.membership.fence_check import FenceCheck
-from topicring.membership.fences import FenceSet
-from topicring.membership.health import HealthMonitor
-from topicring.membership.leadership.reconfigurator import Reconfigurator
-from topicring.membership.leadership.resigner import Resigner
-from topicring.membership.leadership.tasks import LeaderTasks
-from topicring.membership.liveness import LivenessMonitor
-from topicring.membership.locator import MemberLocator
-from topicring.membership.messages import (
-    GET_MEMBER_STATUS,
-    NOTIFY_REMOVAL,
-    MemberStatus,
-    MemberStatusReply,
-    RemovalNotice,
-)
-from topicring.membership.status import (
+from topicring.health.liveness import LivenessMonitor
+from topicring.health.member_health import HealthMonitor
+from topicring.health.member_status import (
     CALL_TIMEOUT,
     build_status_request,
     describe_removal_obstacle,
     fetch_member_status,
     is_group_dissolved,
 )
+from topicring.membership.leadership.reconfigurator import Reconfigurator
+from topicring.membership.leadership.tasks import LeaderTasks
+from topicring.membership.leadership.transfer import Resigner
+from topicring.membership.locator import MemberLocator
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId
-from topicring.raft.storage.disk import DiskFailedError, StoredReplica
-from topicring.replica.commands import Takeover
+from topicring.protocol.commands import Takeover
+from topicring.protocol.membership_messages import (
+    GET_MEMBER_STATUS,
+    NOTIFY_REMOVAL,
+    MemberStatus,
+    MemberStatusReply,
+    RemovalNotice,
+)
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import TaskSet
+from topicring.storage.disk import DiskFailedError, StoredReplica
 
 logger = logging.getLogger(__name__)
 

@@ -4,11 +4,11 @@ import math
 from collections.abc import Sequence
 
 from topicring.membership.lifecycle import OFFER_LIFETIME
-from topicring.membership.messages import RESERVE_FOUNDER
 from topicring.model.errors import InvalidRequestError
+from topicring.protocol.membership_messages import RESERVE_FOUNDER
+from topicring.protocol.method import Sender
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import Sender
 
 
 class FounderReservation:

@@ -2,26 +2,26 @@
 
 import itertools
 
-from topicring.membership import messages
-from topicring.membership.fence import Fence
-from topicring.membership.fence_check import GET_CHECKED_FENCES
-from topicring.membership.health import measure_cpu, probe_peer
+from topicring.fencing.fence import Fence
+from topicring.fencing.fence_check import GET_CHECKED_FENCES
+from topicring.health.member_health import measure_cpu, probe_peer
+from topicring.health.member_status import CALL_TIMEOUT
 from topicring.membership.leadership.tasks import LeaderTasks
 from topicring.membership.lifecycle import MembershipLifecycle
-from topicring.membership.messages import (
+from topicring.model.errors import ForbiddenError
+from topicring.model.ring import GroupId, Member, MemberId, PeerInfo
+from topicring.protocol import membership_messages
+from topicring.protocol.membership_messages import (
     ClaimReply,
     JoinReply,
     MemberStatus,
     MemberStatusReply,
     RecordReply,
 )
-from topicring.membership.status import CALL_TIMEOUT
-from topicring.model.errors import ForbiddenError
-from topicring.model.ring import GroupId, Member, MemberId, PeerInfo
+from topicring.protocol.method import Sender
+from topicring.protocol.replica_messages import IS_CURRENT, Redirect
 from topicring.replica.context import ReplicaContext
-from topicring.replica.messages import IS_CURRENT, Redirect
 from topicring.replica.service import ReplicaService
-from topicring.transport.method import Sender
 
 
 class MembershipService:
@@ -32,18 +32,20 @@ class MembershipService:
         self._endpoint = endpoint
         self._membership = membership
         self._replicas = replicas
-        endpoint.register(messages.OFFER_MEMBERSHIP, self._handle_offer)
-        endpoint.register(messages.CREATE_GROUP, self._handle_founding)
-        endpoint.register(messages.JOIN_GROUP, self._handle_join)
-        endpoint.register(messages.GET_MEMBER_STATUS, self._handle_member_status)
-        endpoint.register(messages.NOTIFY_REMOVAL, self._handle_removal_notice)
-        endpoint.register(messages.GET_FRESH_RECORD, self._handle_record)
-        endpoint.register(messages.CLAIM_EDGE, self._handle_claim)
+        endpoint.register(membership_messages.OFFER_MEMBERSHIP, self._handle_offer)
+        endpoint.register(membership_messages.CREATE_GROUP, self._handle_founding)
+        endpoint.register(membership_messages.JOIN_GROUP, self._handle_join)
+        endpoint.register(membership_messages.GET_MEMBER_STATUS, self._handle_member_status)
+        endpoint.register(membership_messages.NOTIFY_REMOVAL, self._handle_removal_notice)
+        endpoint.register(membership_messages.GET_FRESH_RECORD, self._handle_record)
+        endpoint.register(membership_messages.CLAIM_EDGE, self._handle_claim)
         endpoint.register(GET_CHECKED_FENCES, self._handle_fence_check)
         endpoint.register(IS_CURRENT, self._handle_liveness_probe)
-        endpoint.register(messages.DIAL_BACK, lambda _, sender: probe_peer(endpoint, sender.peer))
-        endpoint.register(messages.CHECK_LINKS, self._handle_link_check)
-        endpoint.register(messages.MEASURE_CPU, lambda *_: measure_cpu(context.runtime))
+        endpoint.register(
+            membership_messages.DIAL_BACK, lambda _, sender: probe_peer(endpoint, sender.peer)
+        )
+        endpoint.register(membership_messages.CHECK_LINKS, self._handle_link_check)
+        endpoint.register(membership_messages.MEASURE_CPU, lambda *_: measure_cpu(context.runtime))
 
     def _get_leader(self, group_id: GroupId) -> LeaderTasks | None:
         membership = self._membership.current
@@ -53,16 +55,18 @@ class MembershipService:
             else None
         )
 
-    def _handle_offer(self, request: messages.OfferRequest, sender: Sender) -> MemberId:
+    def _handle_offer(self, request: membership_messages.OfferRequest, sender: Sender) -> MemberId:
         if request.current_member_id is None and sender.peer.institution:
             raise ForbiddenError("only the exchange's administrator can found its ring")
         return self._membership.offer_member_id(request.current_member_id)
 
-    async def _handle_founding(self, request: messages.FoundRequest, _: Sender) -> bool:
+    async def _handle_founding(self, request: membership_messages.FoundRequest, _: Sender) -> bool:
         await self._membership.create_group(request)
         return True
 
-    async def _handle_join(self, request: messages.JoinRequest, _: Sender) -> JoinReply | Redirect:
+    async def _handle_join(
+        self, request: membership_messages.JoinRequest, _: Sender
+    ) -> JoinReply | Redirect:
         group_id = request.group_id
         leader, replica = self._get_leader(group_id), self._replicas.get_replica(group_id)
         if leader is None or replica is None:
@@ -70,13 +74,15 @@ class MembershipService:
         configuration = await leader.reconfigurator.admit_member(request)
         return JoinReply(configuration, replica.log.configuration_position)
 
-    def _handle_claim(self, request: messages.ClaimRequest, _: Sender) -> ClaimReply | Redirect:
+    def _handle_claim(
+        self, request: membership_messages.ClaimRequest, _: Sender
+    ) -> ClaimReply | Redirect:
         if leader := self._get_leader(request.group_id):
             return leader.rebalancer.handle_claim(request)
         return self._replicas.redirect_to_leader(request.group_id)
 
     async def _handle_member_status(
-        self, request: messages.MemberStatusRequest, sender: Sender
+        self, request: membership_messages.MemberStatusRequest, sender: Sender
     ) -> MemberStatusReply | Redirect:
         group_id, dissolved_groups = request.group_id, self._membership.dissolved_groups
         if group_id in dissolved_groups:
@@ -96,13 +102,13 @@ class MembershipService:
             # The peer has a new id, and keeps its log.
             member = Member(request.member_id, sender.peer, is_voter=False)
             await leader.reconfigurator.admit_member(
-                messages.JoinRequest(group_id, member, verify_address=False)
+                membership_messages.JoinRequest(group_id, member, verify_address=False)
             )
         status = await leader.reconfigurator.check_member_status(request)
         failure = leader.rebalancer.handoff_failure
         return MemberStatusReply(status, log.build_lineage(), log.configuration_position, failure)
 
-    def _handle_removal_notice(self, notice: messages.RemovalNotice, _: Sender) -> None:
+    def _handle_removal_notice(self, notice: membership_messages.RemovalNotice, _: Sender) -> None:
         if self._membership.current:
             self._membership.current.handle_removal_notice(notice)
 
@@ -118,7 +124,7 @@ class MembershipService:
             others = (each for each in members if each.name not in (peer.name, endpoint.local.name))
             receivers += itertools.islice(filter(endpoint.is_connected, others), 1)
         for receiver in filter(endpoint.is_connected, receivers):
-            endpoint.send(receiver, messages.CHECK_LINKS, peer)
+            endpoint.send(receiver, membership_messages.CHECK_LINKS, peer)
 
     def _handle_fence_check(self, _request: None, _: Sender) -> list[Fence] | None:
         if (replica := self._replicas.replica) is None:

@@ -13,10 +13,10 @@ import random
 import msgspec
 
 from topicring.gossip.range_map import RangeMap
-from topicring.membership.liveness import probe_members
+from topicring.health.liveness import probe_members
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
-from topicring.raft.storage.disk import Disk, DiskFailedError
 from topicring.runtime.tasks import run_concurrently
+from topicring.storage.disk import Disk, DiskFailedError
 from topicring.transport.endpoint import Endpoint
 
 _VALUE_NAME = "unknown-slots-v1"  # The suffix is the format version.

@@ -3,8 +3,8 @@
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
+from topicring.fencing.fence import Fence
 from topicring.gossip.range_map import RangeMap
-from topicring.membership.fence import Fence
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import Member
 from topicring.recovery.planner import Plan

@@ -7,16 +7,17 @@ from collections.abc import AsyncGenerator, Iterable, Iterator
 from msgspec.structs import replace
 
 from topicring.curve.interval import KEY_SPACE, Interval
-from topicring.membership.fence import Fence
+from topicring.fencing.fence import Fence
+from topicring.fencing.retention import RetentionSpaceError
 from topicring.membership.lifecycle import MembershipLifecycle
-from topicring.membership.retention import RetentionSpaceError
 from topicring.model.errors import UnavailableError
 from topicring.model.manifest import Manifest
 from topicring.model.request_id import get_issue_time, get_issue_time_ms
 from topicring.model.ring import PeerInfo
+from topicring.protocol.commands import DecodedCommand, decode_command
+from topicring.protocol.method import Sender
 from topicring.raft.core.forks import build_lineage
 from topicring.raft.core.log import EntryLog
-from topicring.raft.storage.disk import CorruptDataError, DiskFailedError, Identity, StoredReplica
 from topicring.recovery.messages import (
     FETCH_SEGMENT,
     Import,
@@ -25,13 +26,12 @@ from topicring.recovery.messages import (
     SegmentRequest,
     StateSummary,
 )
-from topicring.replica.commands import DecodedCommand, decode_command
 from topicring.replica.context import ReplicaContext
-from topicring.replica.history import RequestHistory, filter_records
-from topicring.replica.machine import apply_command
 from topicring.replica.replica import Replica
-from topicring.replica.state import RangeState
-from topicring.transport.method import Sender
+from topicring.replica.state.history import RequestHistory, filter_records
+from topicring.replica.state.machine import apply_command
+from topicring.replica.state.range_state import RangeState
+from topicring.storage.disk import CorruptDataError, DiskFailedError, Identity, StoredReplica
 
 # Covers replaying a log and writing a snapshot.
 COPY_TIMEOUT = 120.0

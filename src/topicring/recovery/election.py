@@ -18,15 +18,15 @@ from topicring.model.election import ElectionPlan
 from topicring.model.errors import OutcomeUnknownError, TopicringError, UnavailableError
 from topicring.model.ring import PeerInfo
 from topicring.model.versions import PROTOCOL_VERSION_6
+from topicring.protocol.method import Method, Sender
+from topicring.protocol.raft_state import DiskTrust
 from topicring.raft.core.local import CONFIRMATION_LIFETIME
-from topicring.raft.core.state import DiskTrust
-from topicring.raft.storage.disk import Identity
 from topicring.recovery.messages import MemberReport, SurveyReply
 from topicring.recovery.survey import can_win_election, fetch_survey_reply
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import gather_results
+from topicring.storage.disk import Identity
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import Method, Sender
 
 logger = logging.getLogger(__name__)
 

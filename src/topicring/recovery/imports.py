@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 from topicring.curve.interval import Interval
 from topicring.model.ring import generate_id
+from topicring.protocol.commands import Takeover
+from topicring.protocol.steps import Handoff, Participant, Reserve, TargetStep
 from topicring.recovery.copies import CopyReader
 from topicring.recovery.messages import ImportRequest
-from topicring.replica.commands import Takeover
 from topicring.replica.handoff.copier import Copier
-from topicring.replica.handoff.steps import Handoff, Participant, Reserve, TargetStep
 from topicring.runtime.environment import Runtime
 
 # Applies a command to the new owner's state, or raises.

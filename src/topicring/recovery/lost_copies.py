@@ -6,8 +6,8 @@ import logging
 
 from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
+from topicring.fencing.fence import Fence
 from topicring.gossip.gossip import Gossip
-from topicring.membership.fence import Fence
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.errors import TopicringError
 from topicring.recovery.copies import COPY_TIMEOUT

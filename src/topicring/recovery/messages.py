@@ -3,19 +3,19 @@
 import msgspec
 
 from topicring.curve.interval import Interval
-from topicring.membership.fence import Fence
+from topicring.fencing.fence import Fence
 from topicring.model.ring import GroupId, PeerInfo
-from topicring.raft.core.state import (
+from topicring.protocol.commands import Takeover
+from topicring.protocol.method import Method
+from topicring.protocol.raft_state import (
     Configuration,
     DiskTrust,
     Lineage,
     Tombstone,
     WatermarkEvidence,
 )
-from topicring.raft.storage.disk import Identity
-from topicring.replica.commands import Takeover
-from topicring.replica.handoff.steps import Incoming, Outgoing
-from topicring.transport.method import Method
+from topicring.protocol.steps import Incoming, Outgoing
+from topicring.storage.disk import Identity
 
 
 class StateSummary(msgspec.Struct, array_like=True):

@@ -6,15 +6,15 @@ import msgspec
 
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
+from topicring.fencing.fence import CopyVersion, Restoration
 from topicring.gossip.range_map import Route
-from topicring.membership.fence import CopyVersion, Restoration
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, PeerInfo
-from topicring.raft.storage.disk import Identity
+from topicring.protocol.steps import SourcePhase
 from topicring.recovery.messages import Import
 from topicring.recovery.ranking import Choice, Copy, choose_copies, list_copies
 from topicring.recovery.survey import Survey, SurveyedCopy, SurveyedGroup
-from topicring.replica.handoff.steps import SourcePhase
+from topicring.storage.disk import Identity
 
 
 class Assignment(msgspec.Struct):

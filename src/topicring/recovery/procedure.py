@@ -11,16 +11,16 @@ from datetime import UTC, datetime
 from msgspec.structs import replace
 
 from topicring.curve.interval import KEY_SPACE
-from topicring.gossip.gossip import Gossip
-from topicring.membership.fence import (
+from topicring.fencing.fence import (
     CopyVersion,
     Fence,
     Restoration,
     find_open_disputes,
     list_dispute_ids,
 )
-from topicring.membership.fence_check import MAX_UNCHECKED_PAUSE
-from topicring.membership.fences import FenceSet
+from topicring.fencing.fence_check import MAX_UNCHECKED_PAUSE
+from topicring.fencing.fences import FenceSet
+from topicring.gossip.gossip import Gossip
 from topicring.model.errors import (
     ForbiddenError,
     OutcomeUnknownError,
@@ -30,6 +30,8 @@ from topicring.model.errors import (
 from topicring.model.recovery import RecoveryGrant, RecoveryOptions, RecoveryReport
 from topicring.model.request_id import ISSUE_TIME_BYTES
 from topicring.model.ring import COPY_COUNT, GroupId, PeerInfo
+from topicring.protocol.commands import Takeover
+from topicring.protocol.method import CallError
 from topicring.raft.core.rules import add_drift
 from topicring.recovery.absent_peers import AbsentPeers, classify_absent_peers
 from topicring.recovery.copies import COPY_TIMEOUT
@@ -63,11 +65,9 @@ from topicring.recovery.survey import (
     find_moved_peers,
     survey_peers,
 )
-from topicring.replica.commands import Takeover
 from topicring.replica.context import ReplicaContext
 from topicring.runtime.tasks import TaskSet, gather_results
 from topicring.transport.hello import describe_revocation
-from topicring.transport.method import CallError
 
 logger = logging.getLogger(__name__)
 

@@ -5,13 +5,12 @@ import logging
 
 from msgspec.structs import replace
 
+from topicring.fencing.quarantine_store import CopyOrigin, QuarantineStore
 from topicring.gossip.gossip import Gossip
+from topicring.health.liveness import find_leaderless_ids
 from topicring.membership.lifecycle import MembershipLifecycle
-from topicring.membership.liveness import find_leaderless_ids
-from topicring.membership.quarantine_store import CopyOrigin, QuarantineStore
 from topicring.model.errors import TopicringError
 from topicring.model.ring import COPY_COUNT, get_live_members
-from topicring.raft.storage.disk import CorruptDataError
 from topicring.recovery.copies import (
     describe_stored_copy,
     list_commands,
@@ -23,7 +22,8 @@ from topicring.recovery.redundancy import is_redundant
 from topicring.recovery.survey import SurveyedCopy, fetch_survey_replies
 from topicring.replica.context import ReplicaContext
 from topicring.replica.ownership import predict_ownership
-from topicring.replica.state import RangeState
+from topicring.replica.state.range_state import RangeState
+from topicring.storage.disk import CorruptDataError
 
 logger = logging.getLogger(__name__)
 

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from topicring.curve.interval import Interval
-from topicring.membership.fence import (
+from topicring.fencing.fence import (
     CopyVersion,
     Fence,
     Restoration,
@@ -21,11 +21,11 @@ from topicring.membership.fence import (
 )
 from topicring.model.errors import InvalidRequestError
 from topicring.model.ring import GroupId
+from topicring.protocol.raft_state import Position
+from topicring.protocol.steps import SourcePhase, TargetPhase
 from topicring.raft.core import rules
-from topicring.raft.core.state import Position
 from topicring.recovery.messages import MemberReport
 from topicring.recovery.survey import Survey, SurveyedCopy, is_stale_fork
-from topicring.replica.handoff.steps import SourcePhase, TargetPhase
 
 
 class Copy(NamedTuple):

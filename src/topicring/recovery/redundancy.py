@@ -10,9 +10,9 @@ above it. So they never all give up their copies, and the best one is the last t
 from collections.abc import Iterable, Sequence
 
 from topicring.curve.interval import Interval
-from topicring.membership.fence import Fence, Restoration
-from topicring.membership.quarantine_store import CopyOrigin
-from topicring.raft.core.state import Position
+from topicring.fencing.fence import Fence, Restoration
+from topicring.fencing.quarantine_store import CopyOrigin
+from topicring.protocol.raft_state import Position
 from topicring.recovery.messages import MemberReport, SurveyReply
 from topicring.recovery.ranking import Copy, list_copies, list_fence_intervals, split_interval
 from topicring.recovery.survey import SurveyedCopy

@@ -6,8 +6,8 @@ from collections.abc import Collection, Iterable, Iterator, Sequence
 from msgspec.structs import replace
 
 from topicring.curve.interval import Interval
+from topicring.fencing.fence import Fence, Restoration, build_histories, find_origin
 from topicring.gossip.range_map import Route
-from topicring.membership.fence import Fence, Restoration, build_histories, find_origin
 from topicring.model.errors import InvalidRequestError, UnavailableError
 from topicring.model.ring import PeerInfo
 from topicring.raft.core import rules

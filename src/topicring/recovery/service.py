@@ -5,23 +5,23 @@ import asyncio
 from msgspec.structs import replace
 
 from topicring.curve.interval import KEY_SPACE
+from topicring.fencing.quarantine_store import CopyOrigin
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.lifecycle import MembershipLifecycle
-from topicring.membership.quarantine_store import CopyOrigin
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import PeerInfo
-from topicring.raft.storage.disk import Identity
+from topicring.protocol.commands import HistoryCommand, Takeover, Write, encode_command
+from topicring.protocol.handoff_messages import STEP_TIMEOUT
+from topicring.protocol.method import Sender
+from topicring.protocol.steps import TargetStep
 from topicring.recovery import messages
 from topicring.recovery.copies import CopyReader, summarize_state
 from topicring.recovery.imports import CommandSink, import_intervals
 from topicring.recovery.messages import ImportRequest, MemberReport, StateSummary, SurveyReply
-from topicring.replica.commands import HistoryCommand, Takeover, Write, encode_command
 from topicring.replica.context import ReplicaContext
-from topicring.replica.handoff.messages import STEP_TIMEOUT
-from topicring.replica.handoff.steps import TargetStep
-from topicring.replica.machine import apply_command
 from topicring.replica.replica import Replica
-from topicring.transport.method import Sender
+from topicring.replica.state.machine import apply_command
+from topicring.storage.disk import Identity
 
 # Covers a commit that waits out the lease of a dead member.
 CONFIRMATION_TIMEOUT = 6.0

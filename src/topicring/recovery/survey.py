@@ -8,12 +8,13 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from topicring.membership.fence import Fence
-from topicring.membership.fences import FenceSet
+from topicring.fencing.fence import Fence
+from topicring.fencing.fences import FenceSet
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.protocol.method import CallError, NoReplyError
+from topicring.protocol.raft_state import DiskTrust, ElectorEvidence, Tombstone, WatermarkEvidence
 from topicring.raft.core import rules
-from topicring.raft.core.state import DiskTrust, ElectorEvidence, Tombstone, WatermarkEvidence
 from topicring.recovery.copies import COPY_TIMEOUT
 from topicring.recovery.messages import (
     FIND_MISSING_REQUESTS,
@@ -27,7 +28,6 @@ from topicring.recovery.messages import (
 )
 from topicring.runtime.tasks import gather_results
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import CallError, NoReplyError
 
 SURVEY_TIMEOUT = 10.0
 PROBE_TIMEOUT = 3.0

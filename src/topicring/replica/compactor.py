@@ -7,7 +7,7 @@ from topicring.index.compaction import Compaction
 from topicring.index.field_index import build_missing_indexes
 from topicring.index.segment import Segment
 from topicring.index.table import DescriptorTable
-from topicring.replica.commands import DecodedCommand, Write
+from topicring.protocol.commands import DecodedCommand, Write
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
 

@@ -6,9 +6,9 @@ from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.router import LogRouter
-from topicring.raft.storage.disk import Disk
 from topicring.replica.directory import Directory
 from topicring.runtime.environment import Runtime
+from topicring.storage.disk import Disk
 from topicring.transport.endpoint import Endpoint
 
 

@@ -6,9 +6,9 @@ from typing import TypeVar
 
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.ring import GroupId, Member, PeerInfo
+from topicring.protocol.method import CallError, Method, NoReplyError
+from topicring.protocol.replica_messages import Redirect
 from topicring.replica.context import ReplicaContext
-from topicring.replica.messages import Redirect
-from topicring.transport.method import CallError, Method, NoReplyError
 
 Request = TypeVar("Request")
 Reply = TypeVar("Reply")

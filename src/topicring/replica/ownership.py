@@ -3,11 +3,11 @@
 import copy
 from collections.abc import Iterable
 
-from topicring.replica.commands import DecodedCommand, Write
-from topicring.replica.handoff.steps import Seal, Stage, TargetPhase
-from topicring.replica.machine import apply_command
+from topicring.protocol.commands import DecodedCommand, Write
+from topicring.protocol.steps import Seal, Stage, TargetPhase
 from topicring.replica.replica import Replica
-from topicring.replica.state import RangeState
+from topicring.replica.state.machine import apply_command
+from topicring.replica.state.range_state import RangeState
 
 
 def predict_ownership(

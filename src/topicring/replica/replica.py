@@ -7,9 +7,7 @@ from collections.abc import Callable
 
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.ring import COPY_COUNT, HandoffSummary, RangeLoad, RangeRecord
-from topicring.raft.driver.log import ReplicatedLog
-from topicring.raft.storage.disk import StoredReplica
-from topicring.replica.commands import (
+from topicring.protocol.commands import (
     Command,
     DecodedCommand,
     HistoryCommand,
@@ -17,16 +15,23 @@ from topicring.replica.commands import (
     Write,
     encode_command,
 )
+from topicring.protocol.replica_messages import Deletion, Registration
+from topicring.raft.driver.log import ReplicatedLog
 from topicring.replica.compactor import Compactor
 from topicring.replica.context import ReplicaContext
-from topicring.replica.machine import RangeMachine
-from topicring.replica.messages import Deletion, Registration
 from topicring.replica.meter import RateMeter
-from topicring.replica.pacing import MIN_PACED_QUERY_RATE, BulkPacer, GrowthLimiter, WriteBatcher
-from topicring.replica.record_limits import RecordLimiter
 from topicring.replica.space import SpaceMonitor
-from topicring.replica.state import RangeState
+from topicring.replica.state.machine import RangeMachine
+from topicring.replica.state.range_state import RangeState
+from topicring.replica.writes.pacing import (
+    MIN_PACED_QUERY_RATE,
+    BulkPacer,
+    GrowthLimiter,
+    WriteBatcher,
+)
+from topicring.replica.writes.record_limits import RecordLimiter
 from topicring.runtime.tasks import Signal, TaskSet
+from topicring.storage.disk import StoredReplica
 from topicring.transport.calls import fail_future
 
 MAINTENANCE_PERIOD = 4.0

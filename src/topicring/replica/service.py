@@ -11,10 +11,8 @@ from topicring.curve.interval import DIGEST_BYTES, KEY_SPACE, Interval
 from topicring.model.clocks import ClockReading
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, MemberId, PeerInfo
-from topicring.replica.context import ReplicaContext
-from topicring.replica.deletions import may_change_deletions
-from topicring.replica.landmarks import LandmarkBuilder
-from topicring.replica.messages import (
+from topicring.protocol.method import Sender
+from topicring.protocol.replica_messages import (
     BULK_WRITE,
     CHECK_DELETIONS,
     CONDITIONAL_BULK_WRITE,
@@ -47,8 +45,9 @@ from topicring.replica.messages import (
     WriteRequest,
     WriteResult,
 )
-from topicring.replica.publishers import PublisherCounter
-from topicring.replica.reads import (
+from topicring.replica.context import ReplicaContext
+from topicring.replica.reads.filtered_search import SelectionService
+from topicring.replica.reads.freshness import (
     Pending,
     find_readable_interval,
     may_add_marker,
@@ -58,17 +57,18 @@ from topicring.replica.reads import (
     scan_table,
     search_table,
 )
+from topicring.replica.reads.landmarks import LandmarkBuilder
+from topicring.replica.reads.publishers import PublisherCounter
 from topicring.replica.replica import Replica
-from topicring.replica.selection import SelectionService
 from topicring.replica.space import REPORT_LOW_SPACE, REPORT_SPARE_BYTES
-from topicring.replica.writes import (
+from topicring.replica.state.deletions import may_change_deletions
+from topicring.replica.writes.commit import (
     commit_write,
     compute_max_issue_time,
     relay_write,
     validate_write,
 )
 from topicring.transport.frames import PROTOCOL_VERSION
-from topicring.transport.method import Sender
 
 
 class ReplicaService:

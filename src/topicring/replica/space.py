@@ -12,16 +12,16 @@ from collections.abc import Callable
 
 from topicring.model.errors import InsufficientStorageError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId
+from topicring.protocol.commands import DecodedCommand, Write
+from topicring.protocol.method import Method
+from topicring.protocol.replica_messages import MAX_WRITE_BYTES
 from topicring.raft.driver.log import ReplicatedLog
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
-from topicring.raft.storage.disk import DiskFailedError
-from topicring.replica.commands import DecodedCommand, Write
 from topicring.replica.context import ReplicaContext
-from topicring.replica.machine import RangeMachine
-from topicring.replica.messages import MAX_WRITE_BYTES
+from topicring.replica.state.machine import RangeMachine
 from topicring.runtime.diagnostics import ActiveWarning, format_bytes
 from topicring.runtime.tasks import Signal
-from topicring.transport.method import Method
+from topicring.storage.disk import DiskFailedError
 
 logger = logging.getLogger(__name__)
 

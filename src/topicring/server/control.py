@@ -26,9 +26,9 @@ from topicring.model.errors import (
     UnavailableError,
     build_error,
 )
-from topicring.raft.storage.disk import DiskFailedError
 from topicring.runtime.files import is_out_of_space, path_exists, write_private_file
 from topicring.runtime.tasks import TaskSet
+from topicring.storage.disk import DiskFailedError
 
 logger = logging.getLogger(__name__)
 

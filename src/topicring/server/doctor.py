@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from topicring.membership.health import (
+from topicring.health.member_health import (
     BUSY_LAG,
     DIAL_BACK_TIMEOUT,
     DIAL_TIMEOUT,
@@ -19,13 +19,14 @@ from topicring.model.diagnosis import Finding, Outcome
 from topicring.model.errors import TopicringError
 from topicring.model.ring import VOTER_COUNT, PeerInfo
 from topicring.model.status import PeerStatus
+from topicring.protocol.method import CallError, Method, Sender
+from topicring.protocol.state_size import StateSize
 from topicring.raft.core.health import MIN_BYTES_PER_SECOND
-from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES, StateSize
-from topicring.raft.storage.disk import DiskFailedError
+from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.replica.context import ReplicaContext
 from topicring.runtime.diagnostics import format_bytes
+from topicring.storage.disk import DiskFailedError
 from topicring.transport.hello import PROBE_PADDING_BYTES
-from topicring.transport.method import CallError, Method, Sender
 
 
 class DialReport(msgspec.Struct, array_like=True):

@@ -13,7 +13,7 @@ from prometheus_client import (
 )
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
 
-from topicring.membership.liveness import LEADERLESS_AFTER
+from topicring.health.liveness import LEADERLESS_AFTER
 from topicring.model.api import QueryStats
 from topicring.model.errors import ERROR_CODES
 from topicring.runtime.overload import LEVEL_COUNT

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from topicring.model.errors import InvalidRequestError
-from topicring.raft.storage.disk import Disk
+from topicring.storage.disk import Disk
 from topicring.trust.credentials import Credentials
 
 _VALUE_NAME = "owner-v1"

@@ -7,11 +7,11 @@ import msgspec
 
 from topicring.coordinator.coordinator import Coordinator
 from topicring.gossip.gossip import Gossip
+from topicring.health.liveness import find_leaderless_ids
+from topicring.health.member_status import describe_election_obstacle
 from topicring.membership.lifecycle import MembershipLifecycle
-from topicring.membership.liveness import find_leaderless_ids
 from topicring.membership.reservation import FounderReservation
 from topicring.membership.service import MembershipService
-from topicring.membership.status import describe_election_obstacle
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
@@ -19,7 +19,6 @@ from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.model.status import PeerStatus, Role
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.router import LogRouter
-from topicring.raft.storage.disk import Disk
 from topicring.recovery.election import ConfirmedElection
 from topicring.recovery.lost_copies import LostCopyMonitor
 from topicring.recovery.procedure import RecoveryProcedure
@@ -34,6 +33,7 @@ from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
 from topicring.server.doctor import Doctor
 from topicring.server.read_mode import find_quorum_read_cause, report_read_problems
+from topicring.storage.disk import Disk
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.hello import describe_revocation
 from topicring.transport.network import Network, Traffic

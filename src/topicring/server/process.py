@@ -18,9 +18,6 @@ from topicring.membership.lifecycle import DISK_RETRY_DELAY
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
-from topicring.raft.storage import watermark
-from topicring.raft.storage.disk import DiskFailedError
-from topicring.raft.storage.sqlite_disk import SqliteDisk
 from topicring.runtime.diagnostics import format_bytes
 from topicring.runtime.environment import SystemRuntime
 from topicring.runtime.host import read_boot_id
@@ -42,6 +39,9 @@ from topicring.server.stalls import log_stalls
 from topicring.server.startup import announce_startup_in_thread, may_hold_copy
 from topicring.server.streams import QueuedOutput, replace_standard_error
 from topicring.server.tls_contexts import HttpsContext, PeerContexts
+from topicring.storage import watermark
+from topicring.storage.disk import DiskFailedError
+from topicring.storage.sqlite_disk import SqliteDisk
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.frames import PROTOCOL_VERSION
 from topicring.transport.tls import TlsNetwork

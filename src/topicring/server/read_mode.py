@@ -8,8 +8,8 @@ from topicring.model.clocks import LeaseMode
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import VOTER_COUNT
 from topicring.model.status import PeerStatus, QuorumReadCause
+from topicring.protocol.raft_state import Configuration
 from topicring.raft.core.modes import set_best_mode
-from topicring.raft.core.state import Configuration
 
 logger = logging.getLogger(__name__)
 

@@ -8,9 +8,9 @@ import msgspec
 from topicring.gossip.gossip import Gossip
 from topicring.model.errors import ForbiddenError, UnavailableError
 from topicring.model.ring import PeerInfo
+from topicring.protocol.method import Method, Sender
 from topicring.server.tls_contexts import PeerContexts
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import Method, Sender
 from topicring.transport.tls import TlsNetwork
 from topicring.trust.institution_certificates import InstitutionCertificate, select_certificates
 from topicring.trust.tokens import TokenVerifier

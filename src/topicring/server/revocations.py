@@ -7,8 +7,8 @@ import msgspec
 
 from topicring.gossip.gossip import Gossip
 from topicring.model.errors import UnauthenticatedError
+from topicring.protocol.method import Method, Sender
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import Method, Sender
 from topicring.trust.revocation import (
     RevocationList,
     RevocationSet,

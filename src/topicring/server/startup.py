@@ -10,9 +10,9 @@ from pathlib import Path
 import uvloop
 
 from topicring.model.errors import TopicringError
-from topicring.raft.storage.replica_store import COPY_PREFIXES
 from topicring.runtime.files import is_directory, list_numbered_paths
 from topicring.server.memory import tune_allocator
+from topicring.storage.replica_store import COPY_PREFIXES
 from topicring.transport.endpoint import Endpoint
 
 _STOP_CHECK_PERIOD = 0.02

@@ -18,8 +18,8 @@ from cryptography import x509
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from topicring.model.errors import InvalidRequestError, UnavailableError
-from topicring.raft.storage.disk import DiskFailedError
 from topicring.runtime.files import write_private_file
+from topicring.storage.disk import DiskFailedError
 from topicring.trust.authority import SECONDS_PER_DAY
 from topicring.trust.credentials import Credentials
 

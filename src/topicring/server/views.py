@@ -7,7 +7,7 @@ from importlib import metadata
 
 from topicring.balancing.spread import DOMAIN_KINDS, find_critical_domains
 from topicring.curve.interval import Interval
-from topicring.membership.status import list_missing_voters
+from topicring.health.member_status import list_missing_voters
 from topicring.model import api
 from topicring.model.ring import VOTER_COUNT, RangeRecord
 from topicring.server.peer import Peer

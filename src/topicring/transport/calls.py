@@ -8,8 +8,8 @@ from typing import Any, Protocol
 import msgspec
 
 from topicring.model.errors import TopicringError
+from topicring.protocol.method import Method, NotSentError
 from topicring.runtime.environment import Runtime
-from topicring.transport.method import Method, NotSentError
 
 # Bounds how often the table is scanned while many calls expire; a timeout is late by at most this.
 TIMER_RESOLUTION = 0.005

@@ -6,9 +6,9 @@ import random
 from dataclasses import dataclass
 from typing import Any
 
+from topicring.protocol.method import Method
 from topicring.transport.calls import Call, refuse_request
 from topicring.transport.link import MAX_PENDING_CALLS, MAX_QUEUED_BYTES, STALLED_AFTER, Link
-from topicring.transport.method import Method
 
 MIN_BACKOFF = 0.05
 MAX_BACKOFF = 1.0

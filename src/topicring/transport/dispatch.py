@@ -9,9 +9,7 @@ from typing import Any, Protocol
 import msgspec
 
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError, build_error
-from topicring.runtime.tasks import cancel_tasks
-from topicring.transport.frames import ERROR, PROTOCOL_VERSION, REPLY, UndecodableBodyError
-from topicring.transport.method import (
+from topicring.protocol.method import (
     Method,
     NoReplyError,
     NotSentError,
@@ -19,6 +17,8 @@ from topicring.transport.method import (
     RelayNotSentError,
     Sender,
 )
+from topicring.runtime.tasks import cancel_tasks
+from topicring.transport.frames import ERROR, PROTOCOL_VERSION, REPLY, UndecodableBodyError
 
 # Per method, so that a flood of queries cannot make a peer refuse replication calls.
 MAX_RUNNING_HANDLERS = 4096

@@ -7,13 +7,13 @@ from typing import Any, TypeVar
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo, RingId
+from topicring.protocol.method import Method, Reply, Request, Sender
 from topicring.runtime.environment import Runtime
 from topicring.transport.calls import Call, refuse_request, resolve_future
 from topicring.transport.forwarding import Forwarder
 from topicring.transport.frames import MAX_BODY_BYTES, RING
 from topicring.transport.hello import DuplicateNameError, Hello
 from topicring.transport.link import Link
-from topicring.transport.method import Method, Reply, Request, Sender
 from topicring.transport.network import Network
 from topicring.transport.pool import LinkPool, Router
 

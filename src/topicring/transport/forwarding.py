@@ -12,8 +12,7 @@ import msgspec
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
-from topicring.transport.calls import Call, refuse_request, resolve_future
-from topicring.transport.method import (
+from topicring.protocol.method import (
     CallError,
     Method,
     NoReplyError,
@@ -22,6 +21,7 @@ from topicring.transport.method import (
     RelayNotSentError,
     Sender,
 )
+from topicring.transport.calls import Call, refuse_request, resolve_future
 from topicring.transport.pool import LinkPool
 
 # One in the sender's group, and one in the target's.

@@ -18,12 +18,12 @@ import msgspec
 from topicring.model.clocks import LEASE_DURATION, MAX_LEASE_DURATION
 from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo, RingId, generate_id
+from topicring.protocol.method import NotSentError
 from topicring.runtime.environment import Runtime
 from topicring.transport import frames
 from topicring.transport.calls import fail_future
 from topicring.transport.dispatch import Body
 from topicring.transport.frames import ProtocolError
-from topicring.transport.method import NotSentError
 from topicring.transport.network import Connection, InvalidCertificateError, Network, Receiver
 from topicring.transport.refusals import RefusalTable
 

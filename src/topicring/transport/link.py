@@ -11,6 +11,7 @@ from typing import Any, Protocol
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo, RingId
+from topicring.protocol.method import Method, NoReplyError
 from topicring.runtime.environment import Runtime
 from topicring.runtime.overload import OverloadMonitor
 from topicring.transport import frames
@@ -29,7 +30,6 @@ from topicring.transport.frames import (
     decode_header,
 )
 from topicring.transport.health import PeerHealth
-from topicring.transport.method import Method, NoReplyError
 from topicring.transport.network import Connection
 
 logger = logging.getLogger(__name__)

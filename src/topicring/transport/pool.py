@@ -8,6 +8,7 @@ from typing import Any
 
 from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo
+from topicring.protocol.method import Method, NotSentError
 from topicring.runtime.environment import Runtime
 from topicring.runtime.overload import OverloadMonitor
 from topicring.runtime.tasks import TaskSet
@@ -18,7 +19,6 @@ from topicring.transport.frames import RING
 from topicring.transport.health import PeerHealth
 from topicring.transport.hello import Hello, IncompatiblePeerError, Negotiation, Negotiator, Purpose
 from topicring.transport.link import Link
-from topicring.transport.method import Method, NotSentError
 from topicring.transport.network import Network, Receiver
 
 logger = logging.getLogger(__name__)

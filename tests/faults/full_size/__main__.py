@@ -11,8 +11,8 @@ from tests.faults import __main__ as common
 from tests.faults.full_size.checker import DigestChecker, LoadedRows
 from tests.faults.full_size.listing import fetch_listing, merge_shards
 from tests.faults.full_size.workload import ProfileWorkload
-from tests.faults.history import History, Listing, Write, create_header, save_history
-from tests.faults.report import check_files
+from tests.support.faults.history import History, Listing, Write, create_header, save_history
+from tests.support.faults.report import check_files
 
 # Each block traverses the whole tree once.
 CALLS_PER_BLOCK = 200_000

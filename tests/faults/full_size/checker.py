@@ -4,15 +4,15 @@ import math
 
 import numpy as np
 
-from tests.batches import encode_vectors
-from tests.faults.checker import Checker, Violation, find_neighbours, select_answers
 from tests.faults.full_size.digest import (
     CHECKSUM_MODULUS,
     PREFIX_DIGITS,
     compute_checksum,
     parse_prefix,
 )
-from tests.faults.history import Listing
+from tests.support.batches import encode_vectors
+from tests.support.faults.checker import Checker, Violation, find_neighbours, select_answers
+from tests.support.faults.history import Listing
 from topicring.bench.workload import DIMENSIONS, generate_vector_chunks
 from topicring.curve.grid import Grid
 from topicring.oracle.distances import compute_distances

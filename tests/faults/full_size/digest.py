@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from tests.faults.history import Digest
-from tests.faults.recorder import parse_version
+from tests.support.faults.history import Digest
+from tests.support.faults.recorder import parse_version
 from topicring.bench.rows import parse_loaded_source
 
 LOADED_VERSION = parse_version({})

@@ -13,8 +13,8 @@ import numpy as np
 
 from tests.faults.full_size.checker import LoadedRows
 from tests.faults.full_size.digest import CHECKSUM_MODULUS, compute_checksum, parse_prefix
-from tests.faults.history import Digest, History, Listing
-from tests.faults.recorder import parse_row
+from tests.support.faults.history import Digest, History, Listing
+from tests.support.faults.recorder import parse_row
 from topicring.bench.rows import parse_loaded_source
 from topicring.server.http.cursor import encode_cursor
 

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from tests.faults.full_size.checker import DigestChecker, LoadedRows
 from tests.faults.full_size.digest import reduce_answer
 from tests.faults.full_size.listing import ID_DIGITS, reduce_page
-from tests.faults.history import Header, History, Listing, Query, Write
-from tests.faults.recorder import parse_row
+from tests.support.faults.history import Header, History, Listing, Query, Write
+from tests.support.faults.recorder import parse_row
 from topicring.bench.workload import format_source, generate_vectors
 from topicring.oracle.distances import compute_distances
 from topicring.oracle.search import BoxTree

@@ -8,10 +8,10 @@ import time
 import msgspec
 import numpy as np
 
-from tests.faults.exchange import fetch_json
 from tests.faults.full_size.digest import reduce_answer
-from tests.faults.history import Query
-from tests.faults.workload import RETRY_DELAY, Workload
+from tests.support.faults.exchange import fetch_json
+from tests.support.faults.history import Query
+from tests.support.faults.workload import RETRY_DELAY, Workload
 from topicring.bench.workload import generate_vectors
 from topicring.server.http.cursor import encode_cursor
 

@@ -8,7 +8,7 @@ import click
 
 from tests.simulation.load.experiments import EXPERIMENTS, Durations
 from tests.simulation.load.ring import Layout
-from tests.simulation.run import run_scenario
+from tests.support.simulation.run import run_scenario
 
 _SECONDS = click.FloatRange(1)
 # Reads stay in their region, so one region shows the read path at a quarter of the cost.

@@ -7,7 +7,6 @@ import functools
 import itertools
 from dataclasses import dataclass, replace
 
-from tests.simulation.convergence import find_unconverged_reason
 from tests.simulation.load.report import Recorder, count_timely_answers
 from tests.simulation.load.ring import (
     create_hosts,
@@ -16,7 +15,8 @@ from tests.simulation.load.ring import (
     restore_balanced_ring,
 )
 from tests.simulation.load.traffic import QUERY_TIMEOUT, Traffic
-from tests.simulation.network import Partition
+from tests.support.simulation.convergence import find_unconverged_reason
+from tests.support.simulation.network import Partition
 from topicring.model.ring import COPY_COUNT, VOTER_COUNT
 
 _STARVED_CPU_SHARE = 0.02

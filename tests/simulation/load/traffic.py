@@ -10,13 +10,13 @@ import itertools
 import math
 from dataclasses import dataclass
 
-from tests.simulation.client import serve_request
 from tests.simulation.load.ring import FULL_PEER_COUNT, LOCAL_ROUND_TRIP, PUBLISHER, generate_rows
-from tests.simulation.loop import ProcessKilledError
+from tests.support.simulation.client import serve_request
+from tests.support.simulation.loop import ProcessKilledError
 from topicring.bench.workload import generate_vectors
 from topicring.model.errors import TopicringError
 from topicring.model.request_id import generate_request_id
-from topicring.replica.messages import RowOutcome
+from topicring.protocol.replica_messages import RowOutcome
 
 QUERY_TIMEOUT = 2.0
 WRITE_TIMEOUT = 10.0

@@ -2,9 +2,9 @@ import asyncio
 
 import pytest
 
-from tests.simulation.cpu import Costs, Processor
-from tests.simulation.host import Host
-from tests.simulation.selftest.harness import run_in_simulator
+from tests.support.simulation.cpu import Costs, Processor
+from tests.support.simulation.host import Host
+from tests.support.simulation.selftest_harness import run_in_simulator
 
 
 def start_processes(scheduler, process_count, core_count):

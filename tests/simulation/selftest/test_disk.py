@@ -2,10 +2,10 @@ import asyncio
 
 import pytest
 
-from tests.simulation.disk import Drive, SimulatedDisk
-from tests.simulation.selftest.harness import run_in_simulator, start_process
-from topicring.raft.core.state import Configuration, Entry, HardState, SnapshotPoint
-from topicring.raft.storage.disk import CorruptDataError, DiskFailedError, Identity, Snapshot
+from tests.support.simulation.disk import Drive, SimulatedDisk
+from tests.support.simulation.selftest_harness import run_in_simulator, start_process
+from topicring.protocol.raft_state import Configuration, Entry, HardState, SnapshotPoint
+from topicring.storage.disk import CorruptDataError, DiskFailedError, Identity, Snapshot
 
 
 def build_snapshot(index):

@@ -3,11 +3,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.simulation.disk import DiskImage
-from tests.simulation.fault_model import FaultModel
+from tests.support.simulation.disk import DiskImage
+from tests.support.simulation.fault_model import FaultModel
 from topicring.model.ring import Member, PeerInfo
-from topicring.raft.core.state import Configuration, Entry, HardState, SnapshotPoint
-from topicring.raft.storage.disk import Identity, Snapshot, StoredReplica
+from topicring.protocol.raft_state import Configuration, Entry, HardState, SnapshotPoint
+from topicring.storage.disk import Identity, Snapshot, StoredReplica
 
 
 class Group:

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from tests.batches import assemble_batch
-from tests.simulation.history import History, Outcome, ViolationError
+from tests.support.batches import assemble_batch
+from tests.support.simulation.history import History, Outcome, ViolationError
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.model.keys import decode_keys
 

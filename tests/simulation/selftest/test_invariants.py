@@ -2,13 +2,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.simulation.convergence import find_unconverged_reason
-from tests.simulation.history import ViolationError, Write
-from tests.simulation.invariants import OwnershipMonitor, check_durability, check_rollback
+from tests.support.simulation.convergence import find_unconverged_reason
+from tests.support.simulation.history import ViolationError, Write
+from tests.support.simulation.invariants import OwnershipMonitor, check_durability, check_rollback
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.model.ring import Member, PeerInfo
-from topicring.raft.core.state import Configuration
-from topicring.raft.storage.disk import Identity
+from topicring.protocol.raft_state import Configuration
+from topicring.storage.disk import Identity
 
 MIDDLE = b"\x80" * KEY_BYTES
 LOW, HIGH = Interval(KEY_SPACE.start, MIDDLE), Interval(MIDDLE, KEY_SPACE.end)

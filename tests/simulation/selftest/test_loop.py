@@ -3,10 +3,10 @@ import gc
 
 import pytest
 
-from tests.simulation.loop import ProcessKilledError
-from tests.simulation.runtime import SimulatedRuntime
-from tests.simulation.scheduler import Scheduler, SimulationError
-from tests.simulation.selftest.harness import run_in_simulator, start_process
+from tests.support.simulation.loop import ProcessKilledError
+from tests.support.simulation.runtime import SimulatedRuntime
+from tests.support.simulation.scheduler import Scheduler, SimulationError
+from tests.support.simulation.selftest_harness import run_in_simulator, start_process
 
 
 @run_in_simulator

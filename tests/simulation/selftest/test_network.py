@@ -2,9 +2,9 @@ import asyncio
 
 import pytest
 
-from tests.simulation.interface import Shaper
-from tests.simulation.network import Conditions, Fabric, Partition, SimulatedNetwork
-from tests.simulation.selftest.harness import run_in_simulator, start_process
+from tests.support.simulation.interface import Shaper
+from tests.support.simulation.network import Conditions, Fabric, Partition, SimulatedNetwork
+from tests.support.simulation.selftest_harness import run_in_simulator, start_process
 
 FRAMES = [bytes([index]) for index in range(200)]
 

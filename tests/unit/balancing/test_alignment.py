@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.balancing.model_workload import ModelWorkload, sample_vectors
-from tests.unit.balancing.ring_model import RingModel
+from tests.support.balancing.model_workload import ModelWorkload, sample_vectors
+from tests.support.balancing.ring_model import RingModel
 from topicring.balancing.view import compute_range_count
 from topicring.cluster.manifest import build_manifest
 

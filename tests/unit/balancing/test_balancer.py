@@ -6,8 +6,8 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from tests.open_bugs import mark_open_bug
-from tests.unit.builders import build_interval, build_map, build_member, build_record
+from tests.support.builders import build_interval, build_map, build_member, build_record
+from tests.support.open_bugs import mark_open_bug
 from topicring.balancing.balancer import (
     SHIFT_WINDOW,
     Balancer,

@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from tests.unit.balancing.model_workload import ModelWorkload
-from tests.unit.balancing.ring_model import RingModel
+from tests.support.balancing.model_workload import ModelWorkload
+from tests.support.balancing.ring_model import RingModel
 
 
 def build_model(peer_count, profile="topics", **options):

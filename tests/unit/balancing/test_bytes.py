@@ -3,9 +3,9 @@ import random
 import numpy as np
 import pytest
 
-from tests.batches import assemble_batch
-from tests.unit.builders import build_map, build_record
-from tests.unit.replica.support import MANIFEST, generate_rows
+from tests.support.batches import assemble_batch
+from tests.support.builders import build_map, build_record
+from tests.support.replica import MANIFEST, generate_rows
 from topicring.balancing.balancer import Balancer, Cut, Shift
 from topicring.balancing.cuts import find_edge
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, KEY_SPACE_END, KEY_SPACE_START, Interval

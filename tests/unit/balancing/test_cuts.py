@@ -1,6 +1,6 @@
 import pytest
 
-from tests.unit.replica.support import MANIFEST, generate_rows, list_keys
+from tests.support.replica import MANIFEST, generate_rows, list_keys
 from topicring.balancing.balancer import Cut
 from topicring.balancing.cuts import find_edge
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START, Interval, increment_key

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.builders import build_member, build_record
+from tests.support.builders import build_member, build_record
 from topicring.balancing.placement import (
     ABSENT_AFTER,
     FAILED_AFTER,

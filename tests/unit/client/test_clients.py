@@ -20,7 +20,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 import topicring
-from tests.unit.http.fake_peer import FakePeer, create_intervals, serve_peer
+from tests.support.fake_peer import FakePeer, create_intervals, serve_peer
 from topicring import AsyncClient, Client
 from topicring.client.effects import TransportFailure
 from topicring.client.sync_transport import SyncTransport

@@ -4,7 +4,7 @@ import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
-from tests.unit.http.fake_peer import create_intervals, create_record
+from tests.support.fake_peer import create_intervals, create_record
 from topicring.cli.main import main
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.impairment import Impairment

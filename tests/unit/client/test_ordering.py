@@ -10,9 +10,9 @@ import numpy as np
 import pytest
 
 import topicring
+from tests.support.fake_peer import create_intervals
 from tests.unit.client.test_clients import client, client_type
 from tests.unit.client.test_retry import ScriptedShell, create_batch_response, create_error
-from tests.unit.http.fake_peer import create_intervals
 from tests.unit.transport.test_sockets import build_address_infos, drop_connections
 from topicring import AsyncClient, Client
 from topicring.client import async_transport

@@ -7,6 +7,8 @@ import ssl
 
 import pytest
 
+from tests.support.fake_peer import FakePeer, serve_peer
+from tests.support.tcp_relay import serve_relay
 from tests.unit.client.test_clients import client_type, write_self_signed_certificate
 from tests.unit.client.test_retry import ScriptedShell
 from tests.unit.client.test_write_outcomes import (
@@ -15,8 +17,6 @@ from tests.unit.client.test_write_outcomes import (
     proxied_server,
     settle_writes,
 )
-from tests.unit.http.fake_peer import FakePeer, serve_peer
-from tests.unit.http.relay import serve_relay
 from topicring import BulkWriteError, Client
 from topicring.client.effects import HttpResponse
 from topicring.model import errors

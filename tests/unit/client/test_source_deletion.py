@@ -1,6 +1,6 @@
 import pytest
 
-from tests.unit.http.fake_peer import create_intervals
+from tests.support.fake_peer import create_intervals
 from topicring import (
     AsyncClient,
     Client,

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 
 from topicring.client.encoding import copy_as_json, copy_filter
-from topicring.client.files.arrow_values import convert_column
+from topicring.files.arrow_values import convert_column
 from topicring.model.errors import InvalidRequestError
 from topicring.model.filters import compile_filter
 from topicring.oracle.filters import matches_filter

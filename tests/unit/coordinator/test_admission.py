@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 
-from tests.unit.coordinator.fakes import FakeExchange, get_elapsed_time, run_in_virtual_time
+from tests.support.fake_coordinator import FakeExchange, get_elapsed_time, run_in_virtual_time
 from tests.unit.runtime.test_overload import LaggingRuntime
 from topicring.coordinator.admission import (
     MAX_BURST_DURATION,

@@ -3,12 +3,12 @@
 import msgspec
 import pytest
 
-from tests.unit.coordinator.fakes import REFUSED, SILENT, FakeExchange, run_in_virtual_time
+from tests.support.fake_coordinator import REFUSED, SILENT, FakeExchange, run_in_virtual_time
 from tests.unit.coordinator.test_shedding import report_level
 from topicring.coordinator.admission import MAX_COST, estimate_read
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.model.query import Query
-from topicring.replica.messages import SelectReply
+from topicring.protocol.replica_messages import SelectReply
 from topicring.runtime.overload import LEVEL_COUNT
 
 QUERY = Query(bytes(16), 1)

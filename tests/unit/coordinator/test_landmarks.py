@@ -3,10 +3,10 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.coordinator.fakes import SILENT, FakeExchange, run_in_virtual_time
+from tests.support.fake_coordinator import SILENT, FakeExchange, run_in_virtual_time
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import HandoffSummary, RangeLoad
-from topicring.replica.landmarks import MAX_AGE
+from topicring.replica.reads.landmarks import MAX_AGE
 
 
 async def list_fetched_groups(exchange, duration=60):

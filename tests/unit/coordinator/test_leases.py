@@ -6,8 +6,7 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation.runtime import SimulatedRuntime
-from tests.unit.coordinator.fakes import (
+from tests.support.fake_coordinator import (
     LOCAL,
     REFUSED,
     SILENT,
@@ -15,12 +14,13 @@ from tests.unit.coordinator.fakes import (
     get_elapsed_time,
     run_in_virtual_time,
 )
+from tests.support.simulation.runtime import SimulatedRuntime
 from topicring.coordinator.coordinator import Coordinator
 from topicring.curve.interval import KEY_SPACE_START
 from topicring.model.clocks import ClockReading, LeaseMode
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import PeerInfo
-from topicring.replica.messages import READ_CLOCK, LeaseClaim
+from topicring.protocol.replica_messages import READ_CLOCK, LeaseClaim
 from topicring.runtime.overload import OverloadMonitor
 
 NOW = 1000.0

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.unit.coordinator.fakes import (
+from tests.support.fake_coordinator import (
     REFUSED,
     REQUEST_ID,
     SILENT,

@@ -5,7 +5,7 @@ import random
 import numpy as np
 import pytest
 
-from tests.unit.coordinator.fakes import REFUSED, SILENT, FakeExchange, run_in_virtual_time
+from tests.support.fake_coordinator import REFUSED, SILENT, FakeExchange, run_in_virtual_time
 from tests.unit.coordinator.test_search import check_query
 from topicring.coordinator import prediction, search
 from topicring.coordinator.prediction import RadiusPredictor

@@ -1,5 +1,5 @@
 from topicring.coordinator.writes import _find_earliest_position
-from topicring.replica.messages import LogPosition
+from topicring.protocol.replica_messages import LogPosition
 
 
 def test_positions_in_different_logs_are_not_compared():

@@ -1,9 +1,9 @@
 import pytest
 
-from tests.unit.coordinator.fakes import REFUSED, SILENT, FakeExchange, run_in_virtual_time
+from tests.support.fake_coordinator import REFUSED, SILENT, FakeExchange, run_in_virtual_time
 from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START
 from topicring.model.errors import UnavailableError
-from topicring.replica.messages import ScanReply
+from topicring.protocol.replica_messages import ScanReply
 
 
 async def list_pages(exchange, limit, source=None):

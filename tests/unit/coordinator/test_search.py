@@ -5,7 +5,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from tests.unit.coordinator.fakes import (
+from tests.support.fake_coordinator import (
     REFUSED,
     SILENT,
     FakeExchange,
@@ -18,7 +18,7 @@ from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.model.impairment import Impairment
 from topicring.model.ring import RangeLoad
 from topicring.model.vectors import canonicalize_vector
-from topicring.replica.messages import Redirect, SearchReply
+from topicring.protocol.replica_messages import Redirect, SearchReply
 from topicring.routing import hedging
 
 FAULTS = [REFUSED, SILENT, UnavailableError("no lease"), Redirect(())]

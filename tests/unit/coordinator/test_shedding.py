@@ -5,7 +5,7 @@ import contextlib
 
 import pytest
 
-from tests.unit.coordinator.fakes import (
+from tests.support.fake_coordinator import (
     SILENT,
     FakeExchange,
     build_peers,

@@ -3,12 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.coordinator.fakes import FakeExchange, run_in_virtual_time
+from tests.support.fake_coordinator import FakeExchange, run_in_virtual_time
 from topicring.model.errors import InvalidRequestError
 from topicring.model.filters import compile_filter
 from topicring.model.query import Query
 from topicring.model.ring import RangeLoad
-from topicring.replica.messages import SelectReply
+from topicring.protocol.replica_messages import SelectReply
 
 TEXT_QUERY = Query(bytes(16), 1, filter=compile_filter({"metadata.at": {"gt": "2024"}}))
 TIME_QUERY = Query(bytes(16), 1, filter=compile_filter({"metadata.at": {"gt": {"time": "2024"}}}))

@@ -6,12 +6,17 @@ import collections
 import msgspec
 import pytest
 
-from tests.unit.coordinator.fakes import SILENT, FakeExchange, get_elapsed_time, run_in_virtual_time
+from tests.support.fake_coordinator import (
+    SILENT,
+    FakeExchange,
+    get_elapsed_time,
+    run_in_virtual_time,
+)
 from topicring.coordinator.admission import estimate_read
 from topicring.coordinator.fair_queue import MAX_WIDE_SEARCHES_PER_FLOW
 from topicring.model.errors import OverloadedError
 from topicring.model.query import Query
-from topicring.replica.messages import SelectReply
+from topicring.protocol.replica_messages import SelectReply
 from topicring.runtime.tasks import Signal
 
 RANGE_COUNT = 40

@@ -3,8 +3,8 @@ from unittest import mock
 
 import pytest
 
-from tests.batches import get_payload
-from tests.unit.coordinator.fakes import (
+from tests.support.batches import get_payload
+from tests.support.fake_coordinator import (
     REFUSED,
     REQUEST_ID,
     SILENT,
@@ -21,7 +21,7 @@ from topicring.model.errors import (
     TopicringError,
     UnavailableError,
 )
-from topicring.replica.messages import MAX_WRITE_BYTES, RowOutcome, WriteReply
+from topicring.protocol.replica_messages import MAX_WRITE_BYTES, RowOutcome, WriteReply
 
 APPLIED, ABSENT = RowOutcome.APPLIED, RowOutcome.ABSENT
 

@@ -5,8 +5,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from tests.batches import encode_vectors
-from tests.unit.curve.trees import generate_planes
+from tests.support.batches import encode_vectors
+from tests.support.curve_trees import generate_planes
 from topicring.curve.boxes import compute_region
 from topicring.curve.geometry import Geometry
 from topicring.curve.grid import Grid, find_cell_edge

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from hilbertcurve.hilbertcurve import HilbertCurve
 
-from tests.batches import encode_vectors
+from tests.support.batches import encode_vectors
 from topicring.curve.grid import Grid, find_cell_edge, quantize_coordinate
 
 

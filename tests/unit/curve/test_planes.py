@@ -3,8 +3,8 @@ import math
 import numpy as np
 import pytest
 
-from tests.batches import encode_vectors
-from tests.unit.curve.trees import find_leaf, generate_planes
+from tests.support.batches import encode_vectors
+from tests.support.curve_trees import find_leaf, generate_planes
 from topicring.curve import polytopes
 from topicring.curve.grid import Grid
 from topicring.curve.planes import PlaneTree, build_plane_type

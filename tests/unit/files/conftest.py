@@ -3,7 +3,7 @@ from click.testing import CliRunner
 
 from tests.unit.http.conftest import authority, server, verifier
 from topicring.cli.main import main
-from topicring.client.files import exporting, listing
+from topicring.files import exporting, listing
 
 __all__ = ["authority", "server", "verifier"]
 

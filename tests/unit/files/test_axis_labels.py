@@ -1,8 +1,8 @@
 import pytest
 
-from topicring.client.files.columns import resolve_layout
-from topicring.client.files.formats import ReadOptions
 from topicring.cluster.manifest import build_manifest, parse_manifest
+from topicring.files.columns import resolve_layout
+from topicring.files.formats import ReadOptions
 from topicring.model.api import describe_exchange
 from topicring.model.errors import InvalidRequestError
 

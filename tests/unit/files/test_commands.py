@@ -7,10 +7,10 @@ import os
 
 import pytest
 
-from tests.unit.files.support import HEADER, create_catalog, export_rows
+from tests.support.files import HEADER, create_catalog, export_rows
 from topicring.client.errors import BulkWriteError
-from topicring.client.files import listing, writing
 from topicring.client.sync_client import Client
+from topicring.files import listing, writing
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 
 

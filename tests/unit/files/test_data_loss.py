@@ -6,11 +6,11 @@ import json
 import numpy as np
 import pytest
 
-from tests.unit.files.support import HEADER, create_catalog, export_rows
-from tests.unit.http.fake_peer import create_record
-from topicring.client.files import importing
+from tests.support.fake_peer import create_record
+from tests.support.files import HEADER, create_catalog, export_rows
 from topicring.client.sync_client import Client
 from topicring.curve.interval import KEY_SPACE
+from topicring.files import importing
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 
 LICENSED = "source,v0,v1,v2,title,licence\na,1,0,0,A,CC0\nb,2,0,0,B,CC-BY\nc,3,0,0,C,\n"
@@ -173,7 +173,7 @@ def test_restore_checks_fields_of_every_publisher(
     run_command, server, authority, administrator, monkeypatch
 ):
     monkeypatch.setattr(importing, "_MAX_QUERY_COUNT", 0)
-    monkeypatch.setattr("topicring.client.files.reader._VALIDATION_ROW_COUNT", 1)
+    monkeypatch.setattr("topicring.files.reader._VALIDATION_ROW_COUNT", 1)
     tokens = [authority.issue_token(name) for name in ("bob", "carol")]
     for token in tokens:
         server.register_descriptor([1, 2, 3], token=token)

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from hypothesis import given, settings, strategies
 
-from tests.unit.files.support import export_rows
+from tests.support.files import export_rows
 from tests.unit.files.test_misreads import read_metadata
 from tests.unit.files.test_reader import (
     CLEAN_CSV,
@@ -20,10 +20,10 @@ from tests.unit.files.test_reader import (
     encode_parquet,
     read_rows,
 )
-from topicring.client.files.exporting import export_descriptors
-from topicring.client.files.formats import InvalidFileError, ReadOptions
-from topicring.client.files.reader import DescriptorReader
-from topicring.client.files.sampling import read_sample
+from topicring.files.exporting import export_descriptors
+from topicring.files.formats import InvalidFileError, ReadOptions
+from topicring.files.reader import DescriptorReader
+from topicring.files.sampling import read_sample
 from topicring.model.api import DeletionCheck, Descriptor
 
 ID = "0" * 96

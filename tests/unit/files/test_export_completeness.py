@@ -14,16 +14,16 @@ import pyarrow.csv as arrow_csv
 import pyarrow.json as arrow_json
 import pytest
 
-from tests.unit.files.support import create_catalog, export_rows
+from tests.support.files import create_catalog, export_rows
 from topicring.cli import export
-from topicring.client.files import listed_rows
-from topicring.client.files.export_record import RECORD_NAME
-from topicring.client.files.exporting import export_descriptors
-from topicring.client.files.formats import InvalidFileError, ReadOptions
-from topicring.client.files.importing import import_file
-from topicring.client.files.publishers import PublisherResolver
-from topicring.client.files.reader import DescriptorReader
 from topicring.client.sync_client import Client
+from topicring.files import listed_rows
+from topicring.files.export_record import RECORD_NAME
+from topicring.files.exporting import export_descriptors
+from topicring.files.formats import InvalidFileError, ReadOptions
+from topicring.files.importing import import_file
+from topicring.files.publishers import PublisherResolver
+from topicring.files.reader import DescriptorReader
 
 
 @pytest.fixture

@@ -8,12 +8,12 @@ from string import ascii_lowercase
 
 import pytest
 
-from tests.unit.files.support import create_catalog, decode_record, decode_rows, export_rows
-from tests.unit.http.fake_peer import create_intervals, create_record
-from topicring.client.files import listed_rows
-from topicring.client.files.listing import MAX_LISTING_COUNT, UNCHECKED_LISTING_COUNT
+from tests.support.fake_peer import create_intervals, create_record
+from tests.support.files import create_catalog, decode_record, decode_rows, export_rows
 from topicring.client.sync_client import Client
 from topicring.coordinator.deletions import DeletionCheck
+from topicring.files import listed_rows
+from topicring.files.listing import MAX_LISTING_COUNT, UNCHECKED_LISTING_COUNT
 from topicring.model.api import describe_interval
 from topicring.server.http.routing import Router
 

@@ -8,10 +8,10 @@ import sys
 
 import pytest
 
-from tests.unit.files.support import create_catalog, decode_rows, export_rows
+from tests.support.files import create_catalog, decode_rows, export_rows
 from tests.unit.files.test_reader import CLEAN_CSV, EXCHANGE
-from topicring.client.files.formats import ReadOptions
-from topicring.client.files.reader import DescriptorReader
+from topicring.files.formats import ReadOptions
+from topicring.files.reader import DescriptorReader
 
 requires_proc = pytest.mark.skipif(sys.platform != "linux", reason="requires /proc")
 

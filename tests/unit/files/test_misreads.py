@@ -17,9 +17,9 @@ from tests.unit.files.test_reader import (
     encode_parquet,
     read_rows,
 )
-from topicring.client.files.formats import InvalidFileError, ReadOptions
-from topicring.client.files.reader import DescriptorReader
-from topicring.client.files.records import MAX_LINE_LENGTH
+from topicring.files.formats import InvalidFileError, ReadOptions
+from topicring.files.reader import DescriptorReader
+from topicring.files.records import MAX_LINE_LENGTH
 
 COLUMN_ORDERS = [
     ("source", "text", "v0", "v1"),

@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from tests.unit.files.support import export_rows
+from tests.support.files import export_rows
 
 CONTACT = {"name": "Ana", "email": "ana@data.example"}
 

@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.unit.files.test_reader import encode_parquet, read_rows
-from topicring.client.files.formats import InvalidFileError
+from topicring.files.formats import InvalidFileError
 
 NOON = datetime.datetime(2020, 1, 2, 12)
 NOON_TEXT = "2020-01-02T12:00:00"
@@ -235,7 +235,7 @@ def test_float16_vector_is_exact(columns):
 
 
 def test_nested_values_stay_with_their_rows_across_batches(monkeypatch):
-    monkeypatch.setattr("topicring.client.files.parquet.BATCH_ROW_COUNT", 2)
+    monkeypatch.setattr("topicring.files.parquet.BATCH_ROW_COUNT", 2)
     expected = [{f"k{key}": str(row) for key in range(row % 3)} for row in range(7)]
     metadata = pa.array([list(fields.items()) or None for fields in expected], STRING_MAP)
     content = encode_parquet(source=list("abcdefg"), vector=[[1, 2]] * 7, metadata=metadata)

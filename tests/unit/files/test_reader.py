@@ -8,12 +8,12 @@ import pyarrow.parquet as pq
 import pytest
 from hypothesis import given, settings, strategies
 
-from topicring.client.files.decoders import EXPORT_DECODER
-from topicring.client.files.formats import InvalidFileError, ReadOptions
-from topicring.client.files.reader import DescriptorReader
-from topicring.client.files.records import MAX_LINE_LENGTH
-from topicring.client.files.rows import RowTable
-from topicring.client.files.spreadsheet import escape_cell
+from topicring.files.decoders import EXPORT_DECODER
+from topicring.files.formats import InvalidFileError, ReadOptions
+from topicring.files.reader import DescriptorReader
+from topicring.files.records import MAX_LINE_LENGTH
+from topicring.files.rows import RowTable
+from topicring.files.spreadsheet import escape_cell
 from topicring.model import api
 
 EXCHANGE = api.Exchange("test", 2, "l2", (-1, 2), "auto", "default", ["ice", "sea level"])

@@ -4,13 +4,13 @@ import itertools
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
+from tests.support.files import HEADER, create_catalog, export_rows
+from tests.support.open_bugs import mark_open_bug
 from tests.unit.client.test_write_outcomes import proxied_server
-from tests.unit.files.support import HEADER, create_catalog, export_rows
-from topicring.client.files import writing
 from topicring.client.sync_client import Client
+from topicring.files import writing
 from topicring.model.errors import QuotaExceededError
-from topicring.replica.messages import RowOutcome
+from topicring.protocol.replica_messages import RowOutcome
 
 __all__ = ["proxied_server"]
 

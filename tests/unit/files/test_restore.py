@@ -7,9 +7,9 @@ import pandas as pd
 import pyarrow.parquet as pq
 import pytest
 
-from tests.unit.files.support import HEADER, create_catalog, decode_record, export_rows
-from tests.unit.http.fake_peer import create_intervals, create_record
-from topicring.client.files.export_record import RECORD_NAME
+from tests.support.fake_peer import create_intervals, create_record
+from tests.support.files import HEADER, create_catalog, decode_record, export_rows
+from topicring.files.export_record import RECORD_NAME
 
 NAMES = ["a.csv", "a.tsv", "a.jsonl", "a.parquet"]
 ANY_DELETION = "--max-delete", 1000

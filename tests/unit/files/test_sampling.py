@@ -3,8 +3,8 @@ import pytest
 from click.testing import CliRunner
 
 from topicring.cli.main import main
-from topicring.client.files.sampling import read_sample
 from topicring.cluster.manifest import build_manifest
+from topicring.files.sampling import read_sample
 from topicring.model.api import describe_exchange
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest

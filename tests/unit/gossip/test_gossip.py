@@ -5,10 +5,10 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation.network import Partition
-from tests.simulation.scheduler import Scheduler
-from tests.unit.builders import build_interval
-from tests.unit.gossip.gossip_ring import RING_ID, GossipRing
+from tests.support.builders import build_interval
+from tests.support.gossip_ring import RING_ID, GossipRing
+from tests.support.simulation.network import Partition
+from tests.support.simulation.scheduler import Scheduler
 from topicring.curve.interval import Interval
 from topicring.gossip.gossip import MEMBER_ROUND_INTERVAL
 from topicring.gossip.pacing import HEALTH_UPDATE_BURST, PACED_UPDATE_RATE

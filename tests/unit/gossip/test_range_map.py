@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from tests.unit.builders import build_interval, build_map, build_record
+from tests.support.builders import build_interval, build_map, build_record
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.ring import RangeLoad
 

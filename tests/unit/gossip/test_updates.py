@@ -6,12 +6,12 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.builders import build_interval, build_member, build_record
+from tests.support.builders import build_interval, build_member, build_record
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.changes import is_significant_change
-from topicring.gossip.messages import Update, decode_update, encode_update
 from topicring.model.impairment import Impairment
 from topicring.model.ring import HandoffSummary
+from topicring.protocol.gossip_messages import Update, decode_update, encode_update
 
 RECORD = build_record(1, KEY_SPACE, member_count=20, descriptor_count=100_000, query_rate=200.0)
 

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import jsonschema
 import pytest
 
-from tests.unit.http.fake_peer import FakePeer, serve_peer
+from tests.support.fake_peer import FakePeer, serve_peer
 from topicring.model.manifest import Manifest
 from topicring.trust.authority import Authority
 

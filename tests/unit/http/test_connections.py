@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import uvloop
 
-from tests.unit.http.fake_peer import FakePeer, serve_peer
+from tests.support.fake_peer import FakePeer, serve_peer
 from tests.unit.http.test_operations import register_rows
 from topicring.coordinator.admission import Admission
 from topicring.coordinator.search import QueryAnswer

@@ -8,7 +8,7 @@ import pytest
 
 from tests.unit.files.conftest import run_command
 from tests.unit.files.test_misreads import read_metadata
-from topicring.client.files.formats import InvalidFileError
+from topicring.files.formats import InvalidFileError
 from topicring.model.filters import compile_filter
 from topicring.oracle.filters import matches_filter
 

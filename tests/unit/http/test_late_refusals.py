@@ -1,6 +1,6 @@
 import time
 
-from tests.open_bugs import mark_open_bug
+from tests.support.open_bugs import mark_open_bug
 from topicring.coordinator.admission import Admission
 from topicring.model.errors import OverloadedError
 from topicring.server.http import connections

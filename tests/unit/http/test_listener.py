@@ -10,8 +10,8 @@ import psutil
 import pytest
 import uvloop
 
+from tests.support.fake_peer import FakePeer, serve_peer
 from tests.unit.client.test_clients import write_self_signed_certificate
-from tests.unit.http.fake_peer import FakePeer, serve_peer
 from tests.unit.server.test_tls_contexts import create_anonymous_context
 from topicring.server.http.listener import MAX_ACCEPTS_PER_ITERATION, Listener
 from topicring.server.http.server import HttpServer

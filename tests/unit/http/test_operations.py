@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
-from tests.unit.http.fake_peer import create_intervals, create_record
+from tests.support.fake_peer import create_intervals, create_record
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.impairment import Impairment
 from topicring.model.manifest import Fit

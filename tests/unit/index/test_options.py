@@ -7,7 +7,7 @@ import random
 import numpy as np
 import pytest
 
-from tests.unit.index.reference import ReferenceTable
+from tests.support.reference_table import ReferenceTable
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.index import field_index
 from topicring.index.field_buckets import MAX_ELEMENT_COUNT, MAX_SPLITTER_BYTES

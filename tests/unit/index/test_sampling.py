@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from tests.unit.index.reference import build_sorted_batch
+from tests.support.reference_table import build_sorted_batch
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest

@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 
-from tests.unit.index.reference import (
+from tests.support.reference_table import (
     DISTRIBUTIONS,
     ReferenceTable,
     build_sorted_batch,

@@ -12,8 +12,8 @@ import numpy as np
 import pytest
 from numba.core.dispatcher import Dispatcher
 
-from tests.batches import assemble_batch, get_payload
-from tests.unit.index.reference import (
+from tests.support.batches import assemble_batch, get_payload
+from tests.support.reference_table import (
     DISTRIBUTIONS,
     ReferenceTable,
     build_sorted_batch,

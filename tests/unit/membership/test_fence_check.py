@@ -5,8 +5,8 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.recovery.support import CONFIGURATION
-from topicring.membership.fence_check import FenceCheck
+from tests.support.recovery import CONFIGURATION
+from topicring.fencing.fence_check import FenceCheck
 
 MEMBERS = tuple(
     replace(each, peer=replace(each.peer, host="host", boot_id="boot"))

@@ -5,10 +5,10 @@ from unittest import mock
 import msgspec
 
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
+from topicring.fencing.fence import Dispute, Fence
+from topicring.fencing.fences import FenceSet
 from topicring.gossip.range_map import RangeMap
-from topicring.membership.fence import Dispute, Fence
-from topicring.membership.fences import FenceSet
-from topicring.replica.handoff.steps import Handoff, Participant
+from topicring.protocol.steps import Handoff, Participant
 
 MIDDLE = b"\x80".ljust(KEY_BYTES, b"\0")
 LOW, HIGH = Interval(KEY_SPACE.start, MIDDLE), Interval(MIDDLE, KEY_SPACE.end)

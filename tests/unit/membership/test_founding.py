@@ -2,11 +2,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.unit.builders import build_member
+from tests.support.builders import build_member
 from topicring.membership.founding import create_group
-from topicring.membership.messages import FoundRequest
 from topicring.model.ring import Member
-from topicring.transport.method import NotSentError
+from topicring.protocol.membership_messages import FoundRequest
+from topicring.protocol.method import NotSentError
 
 
 async def test_no_learner_stores_a_new_ring_before_the_voters():

@@ -6,8 +6,8 @@ from unittest import mock
 
 import pytest
 
-from tests.unit.coordinator.fakes import REFUSED, FakeExchange, run_in_virtual_time
-from topicring.membership.liveness import PROBE_INTERVAL, LivenessMonitor
+from tests.support.fake_coordinator import REFUSED, FakeExchange, run_in_virtual_time
+from topicring.health.liveness import PROBE_INTERVAL, LivenessMonitor
 
 
 @pytest.mark.parametrize("shed_level", [0, 1])

@@ -4,13 +4,13 @@ from unittest import mock
 
 import pytest
 
-from tests.unit.recovery.support import LOW, MIDDLE
-from tests.unit.replica.support import Group
+from tests.support.recovery import LOW, MIDDLE
+from tests.support.replica import Group
 from topicring.curve.interval import KEY_SPACE
-from topicring.membership.quarantine_store import QuarantineStore
-from topicring.membership.retention import CopyRetention
-from topicring.raft.storage.disk import DiskSpace
-from topicring.replica.handoff.steps import Adopt, Incoming, Seal
+from topicring.fencing.quarantine_store import QuarantineStore
+from topicring.fencing.retention import CopyRetention
+from topicring.protocol.steps import Adopt, Incoming, Seal
+from topicring.storage.disk import DiskSpace
 
 
 def create_retention(disk):

@@ -8,7 +8,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tests.unit.index.reference import list_rows
+from tests.support.reference_table import list_rows
 from topicring.curve.interval import KEY_SPACE_END
 from topicring.model.batch import DescriptorBatch, build_batch, build_row
 from topicring.model.errors import InvalidRequestError

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.batches import encode_vectors
+from tests.support.batches import encode_vectors
 from topicring.bench.workload import generate_vectors
 from topicring.cluster.manifest import build_manifest, describe_fit
 from topicring.curve import fitting

@@ -2,9 +2,9 @@ import errno
 
 import pytest
 
-from topicring.raft.storage.disk import DiskFailedError
-from topicring.raft.storage.sqlite_disk import SqliteDisk
 from topicring.runtime import files
+from topicring.storage.disk import DiskFailedError
+from topicring.storage.sqlite_disk import SqliteDisk
 
 
 @pytest.mark.parametrize("has_failed_probe", [False, True])

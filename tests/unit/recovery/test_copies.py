@@ -4,11 +4,11 @@ from unittest import mock
 
 import pytest
 
-from tests.unit.recovery.support import CONFIGURATION
+from tests.support.recovery import CONFIGURATION
 from topicring.model.errors import UnavailableError
-from topicring.raft.core.state import Entry, HardState, SnapshotPoint
-from topicring.raft.storage.disk import Identity, Snapshot, StoredReplica
+from topicring.protocol.raft_state import Entry, HardState, SnapshotPoint
 from topicring.recovery.copies import CopyReader
+from topicring.storage.disk import Identity, Snapshot, StoredReplica
 
 IDENTITY = Identity(1, 1, 1)
 

@@ -6,9 +6,9 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.recovery.support import HIGH, LOW, PEERS, build_copy, build_replies, build_report
+from tests.support.recovery import HIGH, LOW, PEERS, build_copy, build_replies, build_report
+from topicring.fencing.fence import Fence
 from topicring.gossip.range_map import RangeMap
-from topicring.membership.fence import Fence
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.recovery import RecoveryGrant, RecoveryOptions
 from topicring.recovery import procedure

@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.recovery.support import (
+from tests.support.recovery import (
     CONFIGURATION,
     HIGH,
     LOW,
@@ -17,9 +17,9 @@ from tests.unit.recovery.support import (
     build_state,
 )
 from topicring.curve.interval import KEY_SPACE
-from topicring.membership.fence import CopyVersion, Fence, Restoration
-from topicring.membership.quarantine_store import CopyOrigin, QuarantineStore
-from topicring.raft.core.state import Recovery
+from topicring.fencing.fence import CopyVersion, Fence, Restoration
+from topicring.fencing.quarantine_store import CopyOrigin, QuarantineStore
+from topicring.protocol.raft_state import Recovery
 from topicring.recovery import quarantine
 from topicring.recovery.ranking import list_copies
 

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.unit.recovery.support import (
+from tests.support.recovery import (
     HIGH,
     LOW,
     MIDDLE,
@@ -16,14 +16,14 @@ from tests.unit.recovery.support import (
     build_state,
 )
 from topicring.curve.interval import KEY_SPACE
-from topicring.membership.fence import CopyVersion, Dispute, Fence, Restoration
+from topicring.fencing.fence import CopyVersion, Dispute, Fence, Restoration
 from topicring.model.errors import InvalidRequestError, UnavailableError
-from topicring.raft.core.state import Lineage, Recovery
+from topicring.protocol.raft_state import Lineage, Recovery
+from topicring.protocol.steps import Incoming, Outgoing, SourcePhase, TargetPhase
 from topicring.recovery.planner import _merge_choices, plan_recovery
 from topicring.recovery.procedure import _build_restoration
 from topicring.recovery.ranking import Choice, choose_copies, list_copies
 from topicring.recovery.survey import Survey, SurveyedCopy, SurveyedGroup
-from topicring.replica.handoff.steps import Incoming, Outgoing, SourcePhase, TargetPhase
 
 HANDOFF = SimpleNamespace(interval=HIGH, generation=2, source=SimpleNamespace(generation=1))
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.unit.recovery.support import build_replies, build_report, build_state
+from tests.support.recovery import build_replies, build_report, build_state
 from topicring.recovery.restoration import has_all_entries
 from topicring.recovery.survey import SurveyedGroup
 

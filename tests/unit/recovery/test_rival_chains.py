@@ -7,7 +7,7 @@ from typing import NamedTuple
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.recovery.support import HIGH, LOW, build_copy, build_report
+from tests.support.recovery import HIGH, LOW, build_copy, build_report
 from tests.unit.recovery.test_ranking import (
     build_fence,
     build_live_group,

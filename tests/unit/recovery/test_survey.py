@@ -5,12 +5,12 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.recovery.support import PEERS, build_replies, build_report, build_state
+from tests.support.recovery import PEERS, build_replies, build_report, build_state
 from topicring.model.errors import UnavailableError
-from topicring.raft.core.state import Lineage, Recovery
-from topicring.raft.storage.disk import Identity
+from topicring.protocol.raft_state import Lineage, Recovery
 from topicring.recovery.messages import SURVEY_PEER
 from topicring.recovery.survey import survey_peers
+from topicring.storage.disk import Identity
 
 SUSPENDED_MAJORITY = [build_report(name, is_suspended=True) for name in "ab"]
 

@@ -5,8 +5,8 @@ from unittest import mock
 import pytest
 
 from topicring.model.errors import UnavailableError
+from topicring.protocol.steps import Adopt
 from topicring.recovery.service import RecoveryService, _confirm_leadership
-from topicring.replica.handoff.steps import Adopt
 
 
 async def test_takeover_that_the_state_machine_rejects_fails():

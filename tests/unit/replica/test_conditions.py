@@ -1,7 +1,7 @@
-from topicring.replica import conditions
-from topicring.replica.commands import Write
-from topicring.replica.conditions import RecentChanges
-from topicring.replica.handoff.steps import Adopt
+from topicring.protocol.commands import Write
+from topicring.protocol.steps import Adopt
+from topicring.replica.state import conditions
+from topicring.replica.state.conditions import RecentChanges
 
 KEYS = [bytes([index]) * 48 for index in range(3)]
 

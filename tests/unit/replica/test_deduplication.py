@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from tests.unit.replica.support import (
+from tests.support.replica import (
     MANIFEST,
     Group,
     build_deletion,
@@ -12,9 +12,9 @@ from tests.unit.replica.support import (
     list_keys,
 )
 from topicring.model.batch import build_batch
-from topicring.replica import history
-from topicring.replica.messages import NO_PUBLISHER, Deletion, RowOutcome
-from topicring.replica.state import WriteRejection
+from topicring.protocol.replica_messages import NO_PUBLISHER, Deletion, RowOutcome
+from topicring.replica.state import history
+from topicring.replica.state.range_state import WriteRejection
 
 ROWS = generate_rows(6)
 DAY_MS = 86_400_000

@@ -1,7 +1,7 @@
-from tests.unit.replica.support import Group, build_deletion, build_registration, generate_rows
+from tests.support.replica import Group, build_deletion, build_registration, generate_rows
 from topicring.curve.interval import KEY_SPACE
-from topicring.replica import deletions
-from topicring.replica.commands import Takeover
+from topicring.protocol.commands import Takeover
+from topicring.replica.state import deletions
 
 
 def create_group(publishers):

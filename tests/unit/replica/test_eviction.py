@@ -1,8 +1,8 @@
 import asyncio
 from unittest import mock
 
-from tests.simulation.script import define_script_test
-from topicring.replica import history
+from tests.support.simulation.script import define_script_test
+from topicring.replica.state import history
 
 
 @define_script_test(5)

@@ -4,7 +4,7 @@ import math
 import msgspec
 import pytest
 
-from tests.unit.replica.support import (
+from tests.support.replica import (
     Group,
     build_deletion,
     build_registration,
@@ -13,12 +13,13 @@ from tests.unit.replica.support import (
 )
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.model.ring import RangeLoad, RangeRecord
-from topicring.raft.core.state import Entry
-from topicring.replica.handoff import copier, steps
-from topicring.replica.handoff.messages import HandoffRefusedError
-from topicring.replica.messages import SearchRequest
-from topicring.replica.reads import find_readable_interval, search_table
-from topicring.replica.state import WriteRejection
+from topicring.protocol import steps
+from topicring.protocol.handoff_messages import HandoffRefusedError
+from topicring.protocol.raft_state import Entry
+from topicring.protocol.replica_messages import SearchRequest
+from topicring.replica.handoff import copier
+from topicring.replica.reads.freshness import find_readable_interval, search_table
+from topicring.replica.state.range_state import WriteRejection
 from topicring.runtime.environment import SystemRuntime
 
 ROWS = generate_rows(100)

@@ -5,9 +5,9 @@ from unittest import mock
 
 import pytest
 
-from topicring.replica.handoff.messages import StepRequest
+from topicring.protocol.handoff_messages import StepRequest
+from topicring.protocol.steps import Reserve, Seal
 from topicring.replica.handoff.service import HandoffService
-from topicring.replica.handoff.steps import Reserve, Seal
 
 VOTER = SimpleNamespace(is_voter=True)
 

@@ -3,9 +3,9 @@ from unittest import mock
 
 import pytest
 
-from topicring.replica import issue_times
-from topicring.replica.commands import Write
-from topicring.replica.history import RequestHistory
+from topicring.protocol.commands import Write
+from topicring.replica.state import issue_times
+from topicring.replica.state.history import RequestHistory
 
 
 def build_request_key(number, kind):

@@ -5,16 +5,16 @@ from types import SimpleNamespace
 import numpy as np
 from msgspec.structs import replace
 
-from tests.simulation.runtime import SimulatedRuntime
-from tests.unit.coordinator.fakes import build_record, run_in_virtual_time
-from tests.unit.replica.support import MANIFEST
+from tests.support.fake_coordinator import build_record, run_in_virtual_time
+from tests.support.replica import MANIFEST
+from tests.support.simulation.runtime import SimulatedRuntime
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
 from topicring.index.landmarks import LANDMARK_K, estimate_radius
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
-from topicring.replica.landmarks import MIN_AGE, LandmarkBuilder
+from topicring.replica.reads.landmarks import MIN_AGE, LandmarkBuilder
 
 RECORD = build_record(1, KEY_SPACE, [])
 

@@ -2,16 +2,16 @@
 
 import pytest
 
-from tests.unit.replica.support import (
+from tests.support.replica import (
     MANIFEST,
     Group,
     build_deletion,
     build_registration,
     generate_rows,
 )
-from topicring.replica.commands import decode_write
-from topicring.replica.history import RETENTION_MS
-from topicring.replica.lost_writes import may_undo_later_write
+from topicring.protocol.commands import decode_write
+from topicring.replica.state.history import RETENTION_MS
+from topicring.replica.writes.lost_writes import may_undo_later_write
 
 RECOVERY_MS, MAX_LEAD_MS = 10**9, 60_000
 ROWS = generate_rows(1)

@@ -2,16 +2,16 @@
 
 import pytest
 
-from tests.unit.replica.support import (
+from tests.support.replica import (
     MANIFEST,
     Group,
     build_deletion,
     build_registration,
     generate_rows,
 )
-from topicring.replica.commands import decode_write
-from topicring.replica.conditions import find_overtaken_rows
-from topicring.replica.messages import NO_PUBLISHER
+from topicring.protocol.commands import decode_write
+from topicring.protocol.replica_messages import NO_PUBLISHER
+from topicring.replica.state.conditions import find_overtaken_rows
 
 ROWS = generate_rows(1)
 

@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from tests.simulation.runtime import SimulatedRuntime
-from tests.unit.coordinator.fakes import run_in_virtual_time
+from tests.support.fake_coordinator import run_in_virtual_time
+from tests.support.simulation.runtime import SimulatedRuntime
 from tests.unit.runtime.test_overload import LaggingRuntime
 from topicring.model.errors import OverloadedError
-from topicring.replica.pacing import (
+from topicring.replica.writes.pacing import (
     MAX_BATCHING_PERIOD,
     PACED_BYTES_PER_SECOND,
     BulkPacer,

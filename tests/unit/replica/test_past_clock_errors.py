@@ -1,7 +1,7 @@
-from tests.open_bugs import mark_open_bug
-from tests.unit.replica.support import Group, build_deletion, build_registration
+from tests.support.open_bugs import mark_open_bug
+from tests.support.replica import Group, build_deletion, build_registration
 from tests.unit.replica.test_deduplication import DAY_MS, ROWS
-from topicring.replica import history
+from topicring.replica.state import history
 
 
 @mark_open_bug("a new request cannot be told from an evicted one")

@@ -4,11 +4,11 @@ import math
 
 import pytest
 
-from tests.unit.replica.support import Group, build_deletion, build_registration, generate_rows
+from tests.support.replica import Group, build_deletion, build_registration, generate_rows
 from topicring.curve.interval import KEY_SPACE, Interval, increment_key
-from topicring.replica.handoff.steps import Adopt
-from topicring.replica.messages import ScanRequest, SearchRequest
-from topicring.replica.reads import may_change_count, scan_table, search_table
+from topicring.protocol.replica_messages import ScanRequest, SearchRequest
+from topicring.protocol.steps import Adopt
+from topicring.replica.reads.freshness import may_change_count, scan_table, search_table
 
 ROWS = generate_rows(400)
 OTHER_ROWS = generate_rows(400, seed=1, publisher="bob")

@@ -9,7 +9,7 @@ from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.errors import UnavailableError
 from topicring.model.manifest import Manifest
-from topicring.replica.publishers import PublisherCounter
+from topicring.replica.reads.publishers import PublisherCounter
 
 MANIFEST = Manifest(exchange_id="test", dimensions=2)
 BATCH = build_batch(MANIFEST, "lab", np.ones((1, 2)), ["source"])

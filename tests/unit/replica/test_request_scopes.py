@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from tests.unit.replica.support import (
+from tests.support.replica import (
     Group,
     build_deletion,
     build_registration,
@@ -11,9 +11,9 @@ from tests.unit.replica.support import (
 )
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.request_id import add_request_scope
-from topicring.replica import history
-from topicring.replica.commands import StrictEviction, TimedWrite
-from topicring.replica.history import filter_records, group_records
+from topicring.protocol.commands import StrictEviction, TimedWrite
+from topicring.replica.state import history
+from topicring.replica.state.history import filter_records, group_records
 
 ROWS = generate_rows(10)
 
@@ -44,7 +44,7 @@ def test_copies_with_and_without_a_scope_are_one_request(step):
 
 def test_long_record_of_version_4_replays_and_is_transferred_in_parts(monkeypatch):
     monkeypatch.setattr(history, "MAX_RECORD_ROWS", 3)
-    monkeypatch.setattr("topicring.replica.state.MAX_RECORD_ROWS", 3)
+    monkeypatch.setattr("topicring.replica.state.range_state.MAX_RECORD_ROWS", 3)
     source = Group()
     for indices in ([0, 9], [2, 4, 6], range(10)):
         source.apply_command(build_registration(1, ROWS.take(indices)))

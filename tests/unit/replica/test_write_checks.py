@@ -5,12 +5,16 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.replica.support import MANIFEST, Group, build_deletion, generate_rows
+from tests.support.replica import MANIFEST, Group, build_deletion, generate_rows
 from topicring.model.errors import InvalidRequestError
-from topicring.replica import writes
-from topicring.replica.messages import ConditionalWriteRequest, WriteCondition, WriteRequest
-from topicring.replica.state import WriteRejection
-from topicring.replica.writes import MAX_PUBLISHER_BYTES, validate_write
+from topicring.protocol.replica_messages import (
+    ConditionalWriteRequest,
+    WriteCondition,
+    WriteRequest,
+)
+from topicring.replica.state.range_state import WriteRejection
+from topicring.replica.writes import commit
+from topicring.replica.writes.commit import MAX_PUBLISHER_BYTES, validate_write
 
 ROWS = generate_rows(2)
 
@@ -37,7 +41,7 @@ async def test_rejected_entry_of_a_partly_omitted_write_is_not_acknowledged():
     replica.log.get_voter_time.return_value = 0.0
     write = validate_write(message, MANIFEST.dimensions)
     assert (
-        await writes._propose_write(replica, request, write, [True, False], 1.0)
+        await commit._propose_write(replica, request, write, [True, False], 1.0)
         is WriteRejection.EXPIRED
     )
 
@@ -50,8 +54,8 @@ async def test_member_that_loses_the_leadership_during_a_scan_proposes_nothing(m
     async def lose_leadership(*_):
         replica.log.is_leader = False
 
-    monkeypatch.setattr(writes, "_scan_records", lose_leadership)
-    monkeypatch.setattr(writes, "_get_wall_time", lambda *_: 0.0)
+    monkeypatch.setattr(commit, "_scan_records", lose_leadership)
+    monkeypatch.setattr(commit, "_get_wall_time", lambda *_: 0.0)
     write = validate_write(message, MANIFEST.dimensions)
-    assert await writes.commit_write(context, replica, WriteRequest(message, 1.0), write) is None
+    assert await commit.commit_write(context, replica, WriteRequest(message, 1.0), write) is None
     assert not replica.propose.called

@@ -4,8 +4,8 @@ from unittest import mock
 
 import pytest
 
-from tests.unit.coordinator.fakes import run_in_virtual_time
-from tests.unit.transport.support import simulate
+from tests.support.fake_coordinator import run_in_virtual_time
+from tests.support.transport import simulate
 from topicring.model.errors import OverloadedError
 from topicring.runtime.overload import (
     LEVEL_COUNT,

@@ -3,7 +3,7 @@ import gc
 import weakref
 from unittest import mock
 
-from tests.unit.coordinator.fakes import run_in_virtual_time
+from tests.support.fake_coordinator import run_in_virtual_time
 from topicring.server.memory import (
     MAX_SKIPPED_RELEASES,
     MIN_NEW_PAGES,

@@ -3,8 +3,8 @@ import pytest
 
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
-from topicring.raft.storage.sqlite_disk import SqliteDisk
 from topicring.server.ownership import claim_data_directory
+from topicring.storage.sqlite_disk import SqliteDisk
 from topicring.trust.authority import Authority
 
 

@@ -7,7 +7,7 @@ from unittest import mock
 
 import pytest
 
-from tests.unit.raft.storage.support import build_snapshot, create_replica, open_disk
+from tests.support.storage import build_snapshot, create_replica, open_disk
 from topicring.model.errors import UnavailableError
 from topicring.model.manifest import Manifest
 from topicring.runtime.environment import SystemRuntime

@@ -8,7 +8,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
-from tests.unit.trust.handshake import (
+from tests.support.tls_handshake import (
     create_anonymous_context,
     get_remote_certificate,
     perform_handshake,

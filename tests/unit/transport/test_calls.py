@@ -3,13 +3,13 @@ import asyncio
 import msgspec
 import pytest
 
-from tests.unit.transport.support import BULK_ECHO, ECHO, SLEEP, simulate, start_node
+from tests.support.transport import BULK_ECHO, ECHO, SLEEP, simulate, start_node
 from topicring.model.errors import ForbiddenError, OverloadedError, TopicringError, UnavailableError
-from topicring.replica.messages import SEARCH, SearchRequest
+from topicring.protocol.method import Method, NoReplyError, NotSentError
+from topicring.protocol.replica_messages import SEARCH, SearchRequest
 from topicring.transport.dispatch import MAX_RUNNING_HANDLERS
 from topicring.transport.frames import MAX_BODY_BYTES, REPLY
 from topicring.transport.link import MAX_PENDING_CALLS
-from topicring.transport.method import Method, NoReplyError, NotSentError
 
 
 @simulate

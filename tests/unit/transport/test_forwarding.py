@@ -2,9 +2,9 @@ import asyncio
 
 import pytest
 
-from tests.unit.transport.support import ECHO, simulate, start_node
+from tests.support.transport import ECHO, simulate, start_node
 from topicring.model.errors import OverloadedError, TopicringError
-from topicring.transport.method import Method, NoReplyError, NotSentError
+from topicring.protocol.method import Method, NoReplyError, NotSentError
 
 REVERSE = Method(5, list[int], list[int], may_forward=True)
 FAIL = Method(6, str, None, may_forward=True)

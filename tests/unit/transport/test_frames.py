@@ -7,15 +7,15 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tests.unit.transport.support import ECHO, MANIFEST, limit_memory_growth, simulate, start_node
+from tests.support.transport import ECHO, MANIFEST, limit_memory_growth, simulate, start_node
 from topicring.model.clocks import LEASE_DURATION, MAX_LEASE_DURATION
 from topicring.model.errors import InvalidRequestError
 from topicring.model.ring import PeerInfo
+from topicring.protocol.method import Method
 from topicring.transport import frames
 from topicring.transport.address import parse_address
 from topicring.transport.frames import HEADER, LENGTH, FrameReader, ProtocolError
 from topicring.transport.hello import Hello
-from topicring.transport.method import Method
 
 NESTED = Method(9, tuple[list[PeerInfo], dict[str, tuple[int, ...]], Hello | None], int)
 

@@ -3,9 +3,9 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.interface import Shaper
-from tests.simulation.network import Partition
-from tests.unit.transport.support import (
+from tests.support.simulation.interface import Shaper
+from tests.support.simulation.network import Partition
+from tests.support.transport import (
     BULK_ECHO,
     DELAY,
     SLEEP,
@@ -14,10 +14,10 @@ from tests.unit.transport.support import (
     start_node,
 )
 from topicring.model.manifest import Manifest
+from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.transport.channel import MAX_BACKOFF
 from topicring.transport.frames import FINISH
 from topicring.transport.hello import DuplicateNameError, IncompatiblePeerError
-from topicring.transport.method import NoReplyError, NotSentError
 from topicring.transport.pool import CONNECT_TIMEOUT, IDLE_TIMEOUT, SWEEP_INTERVAL
 
 

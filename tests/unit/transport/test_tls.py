@@ -12,14 +12,14 @@ from unittest import mock
 import pytest
 import uvloop
 
-from tests.unit.transport.support import ECHO, MANIFEST, NOTIFY, SLEEP, register_methods
+from tests.support.transport import ECHO, MANIFEST, NOTIFY, SLEEP, register_methods
 from topicring.model.ring import PeerInfo
+from topicring.protocol.method import CallError, NoReplyError, NotSentError
 from topicring.runtime.environment import SystemRuntime
 from topicring.transport.address import parse_address
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.frames import HEADER_BYTES, LENGTH, MAX_FRAME_BYTES
 from topicring.transport.link import MAX_QUEUED_BYTES
-from topicring.transport.method import CallError, NoReplyError, NotSentError
 from topicring.transport.tls import RECORD_BYTES, TlsNetwork
 from topicring.trust.authority import Authority
 

@@ -2,7 +2,7 @@ import ssl
 
 import pytest
 
-from tests.unit.trust.handshake import create_anonymous_context, perform_handshake
+from tests.support.tls_handshake import create_anonymous_context, perform_handshake
 from topicring.model.errors import InvalidRequestError
 from topicring.trust.credentials import Credentials
 

@@ -9,7 +9,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 
-from tests.unit.trust.handshake import perform_handshake
+from tests.support.tls_handshake import perform_handshake
 from topicring.model.errors import InvalidRequestError, UnauthenticatedError
 from topicring.transport.tls import _read_subject
 from topicring.trust import certificates, replacement

@@ -5,8 +5,8 @@ import asyncio
 import msgspec
 
 from topicring.gossip.gossip import Gossip
+from topicring.health.liveness import LivenessMonitor
 from topicring.membership.leadership.reconfigurator import Reconfigurator
-from topicring.membership.liveness import LivenessMonitor
 from topicring.model.ring import RangeRecord
 from topicring.replica.replica import Replica
 

@@ -28,14 +28,6 @@ from topicring.gossip.range_map import RangeMap
 from topicring.membership.founding import create_group, request_offer
 from topicring.membership.leadership.publisher import RecordPublisher
 from topicring.membership.leadership.reconfigurator import Reconfigurator
-from topicring.membership.messages import (
-    CLAIM_EDGE,
-    NOTIFY_REMOVAL,
-    ClaimReply,
-    ClaimRequest,
-    FoundRequest,
-    RemovalNotice,
-)
 from topicring.model.errors import TopicringError
 from topicring.model.ring import (
     COPY_COUNT,
@@ -47,13 +39,18 @@ from topicring.model.ring import (
     get_live_members,
 )
 from topicring.model.slots import assign_slots
-from topicring.raft.driver.machine import StateSize
-from topicring.replica.commands import encode_command
-from topicring.replica.context import ReplicaContext
-from topicring.replica.handoff.driver import HandoffDriver
-from topicring.replica.handoff.messages import STEP_TIMEOUT
-from topicring.replica.handoff.room import check_group_room
-from topicring.replica.handoff.steps import (
+from topicring.protocol.commands import encode_command
+from topicring.protocol.handoff_messages import STEP_TIMEOUT
+from topicring.protocol.membership_messages import (
+    CLAIM_EDGE,
+    NOTIFY_REMOVAL,
+    ClaimReply,
+    ClaimRequest,
+    FoundRequest,
+    RemovalNotice,
+)
+from topicring.protocol.state_size import StateSize
+from topicring.protocol.steps import (
     Begin,
     Handoff,
     Incoming,
@@ -61,6 +58,9 @@ from topicring.replica.handoff.steps import (
     Participant,
     SourcePhase,
 )
+from topicring.replica.context import ReplicaContext
+from topicring.replica.handoff.capacity import check_group_room
+from topicring.replica.handoff.driver import HandoffDriver
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import Signal, gather_results
 

@@ -20,13 +20,6 @@ from topicring.balancing.placement import (
 from topicring.balancing.view import compute_group_size, compute_member_limit
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
-from topicring.membership.messages import (
-    NOTIFY_REMOVAL,
-    JoinRequest,
-    MemberStatus,
-    MemberStatusRequest,
-    RemovalNotice,
-)
 from topicring.model.errors import (
     InvalidRequestError,
     OutcomeUnknownError,
@@ -36,11 +29,18 @@ from topicring.model.errors import (
 )
 from topicring.model.ring import COPY_COUNT, VOTER_COUNT, GroupId, Member, MemberId
 from topicring.model.slots import assign_slots
-from topicring.raft.core.state import Configuration
+from topicring.protocol.membership_messages import (
+    NOTIFY_REMOVAL,
+    JoinRequest,
+    MemberStatus,
+    MemberStatusRequest,
+    RemovalNotice,
+)
+from topicring.protocol.method import CallError
+from topicring.protocol.raft_state import Configuration
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import Signal
-from topicring.transport.method import CallError
 
 logger = logging.getLogger(__name__)
 

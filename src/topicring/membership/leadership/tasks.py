@@ -1,15 +1,15 @@
 """The background tasks of one leadership term."""
 
 from topicring.gossip.gossip import Gossip
-from topicring.membership.health import HealthMonitor
+from topicring.health.liveness import LivenessMonitor
+from topicring.health.member_health import HealthMonitor
 from topicring.membership.leadership.publisher import RecordPublisher
 from topicring.membership.leadership.rebalancer import Rebalancer
 from topicring.membership.leadership.reconfigurator import Reconfigurator
-from topicring.membership.leadership.resigner import Resigner
-from topicring.membership.liveness import LivenessMonitor
+from topicring.membership.leadership.transfer import Resigner
 from topicring.replica.context import ReplicaContext
-from topicring.replica.eviction import evict_old_records
 from topicring.replica.replica import Replica
+from topicring.replica.writes.eviction import evict_old_records
 from topicring.runtime.tasks import TaskSet
 
 

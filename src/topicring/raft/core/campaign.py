@@ -3,10 +3,10 @@
 import math
 
 from topicring.model.ring import MemberId, PeerInfo, generate_id
+from topicring.protocol.raft_messages import Vote, VoteRequest
+from topicring.protocol.raft_state import DiskTrust, ElectorEvidence, Tombstone, WatermarkEvidence
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
-from topicring.raft.core.messages import Vote, VoteRequest
-from topicring.raft.core.state import DiskTrust, ElectorEvidence, Tombstone, WatermarkEvidence
 from topicring.raft.core.timing import Timing
 
 _FIRST_RETRY_FRACTION = 0.1  # Of the heartbeat interval.

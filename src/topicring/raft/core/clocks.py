@@ -5,10 +5,10 @@ import statistics
 from collections.abc import Iterable, Sequence
 
 from topicring.model.ring import VOTER_COUNT, MemberId
+from topicring.protocol.raft_messages import Status
 from topicring.raft.core import rules
 from topicring.raft.core.group_clock import MAX_TIME_GAP, WITNESS_COUNT
 from topicring.raft.core.local import LocalState
-from topicring.raft.core.messages import Status
 from topicring.raft.core.progress import MemberClock, Progress
 from topicring.raft.core.tracker import GroupTracker
 

@@ -4,11 +4,11 @@ import math
 
 from topicring.model.clocks import LeaseMode
 from topicring.model.ring import MemberId
+from topicring.protocol.raft_messages import Ack, Append, Grant, Rejection, ShortAppend, Status
+from topicring.protocol.raft_state import Entry
 from topicring.raft.core import rules
 from topicring.raft.core.errors import StateRollbackError
 from topicring.raft.core.local import LocalState
-from topicring.raft.core.messages import Ack, Append, Grant, Rejection, ShortAppend, Status
-from topicring.raft.core.state import Entry
 
 
 class Follower:

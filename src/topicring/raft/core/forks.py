@@ -10,18 +10,19 @@ import math
 import msgspec
 
 from topicring.model.ring import MemberId
-from topicring.raft.core import rules
-from topicring.raft.core.local import LocalState
-from topicring.raft.core.log import EntryLog
-from topicring.raft.core.messages import (
+from topicring.protocol.raft_messages import (
     Append,
     Message,
+    Stamp,
     Status,
     TermAnnouncement,
     Vote,
     VoteRequest,
 )
-from topicring.raft.core.state import Configuration, Lineage
+from topicring.protocol.raft_state import Configuration, Lineage
+from topicring.raft.core import rules
+from topicring.raft.core.local import LocalState
+from topicring.raft.core.log import EntryLog
 
 _MAX_KNOWN_SENDERS = 256
 
@@ -40,13 +41,6 @@ class RivalForkError(Exception):
     def __init__(self, index: int, rival: Lineage) -> None:
         super().__init__(f"two histories of the group differ from index {index} on")
         self.rival = rival
-
-
-class Stamp(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Accompanies a message. Logs with the same last recovery have the same recoveries."""
-
-    recovery_id: int
-    lineage: Lineage | None = None  # Omitted if the receiver last sent the same `recovery_id`.
 
 
 def build_lineage(log: EntryLog, acknowledged_index: int, member_id: MemberId = 0) -> Lineage:

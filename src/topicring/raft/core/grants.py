@@ -9,11 +9,11 @@ asks the clocks of 3 institutions.
 import math
 
 from topicring.model.clocks import LeaseMode
+from topicring.protocol.raft_messages import Grant
 from topicring.raft.core import rules
 from topicring.raft.core.clocks import GroupClocks
 from topicring.raft.core.health import HealthEvaluator
 from topicring.raft.core.local import LocalState
-from topicring.raft.core.messages import Grant
 from topicring.raft.core.progress import GrantRequest, LeaseBound, Progress
 from topicring.raft.core.sender import AppendSender
 from topicring.raft.core.tracker import GroupTracker

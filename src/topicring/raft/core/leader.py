@@ -7,6 +7,8 @@ from collections.abc import Iterable
 from topicring.model.clocks import CLOCK_QUORUM, LeaseMode
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import COPY_COUNT, Member, MemberId
+from topicring.protocol.raft_messages import Ack, Status, TimeoutNow
+from topicring.protocol.raft_state import Configuration, Entry
 from topicring.raft.core import rules
 from topicring.raft.core.campaign import Campaign
 from topicring.raft.core.clocks import GroupClocks
@@ -16,13 +18,11 @@ from topicring.raft.core.health import HealthEvaluator
 from topicring.raft.core.heartbeats import HeartbeatSchedule
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.membership import begin_change, finish_change, validate_change
-from topicring.raft.core.messages import Ack, Status, TimeoutNow
 from topicring.raft.core.modes import is_mode_valid, set_best_mode, set_mode
 from topicring.raft.core.notifications import NotificationSchedule
 from topicring.raft.core.progress import LeaseBound, Progress
 from topicring.raft.core.recovery import begin_recovery, fill_slots
 from topicring.raft.core.sender import AppendSender
-from topicring.raft.core.state import Configuration, Entry
 from topicring.raft.core.syncs import SyncSelector
 from topicring.raft.core.tracker import GroupTracker
 

@@ -6,8 +6,8 @@ leases keeps that exchange, because a recent grant shows that the member is read
 
 import math
 
+from topicring.protocol.raft_messages import Grant
 from topicring.raft.core import rules
-from topicring.raft.core.messages import Grant
 from topicring.raft.core.timing import Timing
 
 _MAX_OUTSTANDING = 32

@@ -6,14 +6,14 @@ from collections.abc import Callable
 
 from topicring.model.impairment import Impairment
 from topicring.model.ring import Member, MemberId, PeerInfo, generate_id
+from topicring.protocol.raft_messages import Message
+from topicring.protocol.raft_state import DiskTrust, HardState, IdOrigin, Position, Tombstone
 from topicring.raft.core import rules
 from topicring.raft.core.decay import DecayingValue
 from topicring.raft.core.group_clock import GroupClock
 from topicring.raft.core.lease import LeaseHolder
 from topicring.raft.core.log import EntryLog
-from topicring.raft.core.messages import Message
 from topicring.raft.core.silence import NewestCandidate
-from topicring.raft.core.state import DiskTrust, HardState, IdOrigin, Position, Tombstone
 from topicring.raft.core.timing import Timing
 
 # An operator's confirmation says nothing about a clone that is made later.

@@ -3,8 +3,8 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 
+from topicring.protocol.raft_state import Configuration, Entry, Settings, SnapshotPoint
 from topicring.raft.core.errors import InvariantError
-from topicring.raft.core.state import Configuration, Entry, Settings, SnapshotPoint
 
 _ENTRY_OVERHEAD_BYTES = 128
 _MEMBER_BYTES = 96

@@ -8,8 +8,8 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from topicring.model.ring import Member, MemberId
+from topicring.protocol.raft_state import Configuration
 from topicring.raft.core import rules
-from topicring.raft.core.state import Configuration
 
 
 def validate_change(current: Configuration, members: Sequence[Member], leader_id: MemberId) -> None:

@@ -3,8 +3,8 @@
 from msgspec.structs import replace
 
 from topicring.model.clocks import LeaseMode
+from topicring.protocol.raft_state import Configuration
 from topicring.raft.core import rules
-from topicring.raft.core.state import Configuration
 
 _MODES_BY_COST = (LeaseMode.ONE_HOST, LeaseMode.THREE_CLOCK, LeaseMode.QUORUM)
 

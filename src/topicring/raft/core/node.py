@@ -7,13 +7,7 @@ A driver reports events (`handle_message`, `finish_write`, a proposal to `leader
 import math
 
 from topicring.model.ring import MemberId
-from topicring.raft.core import rules
-from topicring.raft.core.campaign import Campaign, build_vote
-from topicring.raft.core.errors import InvariantError
-from topicring.raft.core.follower import Follower
-from topicring.raft.core.leader import Leader
-from topicring.raft.core.local import LocalState, OutgoingMessage
-from topicring.raft.core.messages import (
+from topicring.protocol.raft_messages import (
     Ack,
     Append,
     Message,
@@ -24,7 +18,13 @@ from topicring.raft.core.messages import (
     Vote,
     VoteRequest,
 )
-from topicring.raft.core.state import Entry, HardState, SnapshotPoint
+from topicring.protocol.raft_state import Entry, HardState, SnapshotPoint
+from topicring.raft.core import rules
+from topicring.raft.core.campaign import Campaign, build_vote
+from topicring.raft.core.errors import InvariantError
+from topicring.raft.core.follower import Follower
+from topicring.raft.core.leader import Leader
+from topicring.raft.core.local import LocalState, OutgoingMessage
 
 # A voter refuses pre-votes until a heartbeat is late by this fraction of the election timeout.
 _PRE_VOTE_REFUSAL_FRACTION = 0.38

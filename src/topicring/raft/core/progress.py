@@ -6,7 +6,7 @@ from collections import deque
 import msgspec
 
 from topicring.model.ring import Member
-from topicring.raft.core.messages import Ack, Grant, Status
+from topicring.protocol.raft_messages import Ack, Grant, Status
 from topicring.raft.core.monitor import ProgressMonitor
 
 _MAX_PENDING_REQUESTS = 16

@@ -16,10 +16,10 @@ from msgspec.structs import replace
 
 from topicring.model.clocks import LeaseMode
 from topicring.model.ring import Member, MemberId
+from topicring.protocol.raft_messages import Vote
+from topicring.protocol.raft_state import Configuration, Elector, Recovery
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
-from topicring.raft.core.messages import Vote
-from topicring.raft.core.state import Configuration, Elector, Recovery
 
 _RANDOM_BITS = 20
 # Every configuration and vote request repeats the recoveries, so only the last keep their electors.

@@ -15,10 +15,8 @@ from topicring.model.ring import (
     MemberId,
     PeerInfo,
 )
-from topicring.raft.core.log import EntryLog
-from topicring.raft.core.messages import Status, Vote, VoteRequest
-from topicring.raft.core.progress import LeaseBound, Progress
-from topicring.raft.core.state import (
+from topicring.protocol.raft_messages import Status, Vote, VoteRequest
+from topicring.protocol.raft_state import (
     Configuration,
     DiskTrust,
     ElectorEvidence,
@@ -27,6 +25,8 @@ from topicring.raft.core.state import (
     Position,
     Tombstone,
 )
+from topicring.raft.core.log import EntryLog
+from topicring.raft.core.progress import LeaseBound, Progress
 
 # The fault model's limit on the peers of one configuration that have lost data.
 MAX_LOSSY_ELECTORS = COPY_COUNT - 1

@@ -7,10 +7,10 @@ member that has missed an entry rejects it, and the stream is rewound.
 import msgspec
 
 from topicring.model.ring import MemberId
+from topicring.protocol.raft_messages import Append, ShortAppend, Status
+from topicring.protocol.raft_state import Entry
 from topicring.raft.core.local import LocalState
-from topicring.raft.core.messages import Append, ShortAppend, Status
 from topicring.raft.core.progress import Progress
-from topicring.raft.core.state import Entry
 
 _MAX_BATCH_BYTES = 256 << 10
 _MIN_BULK_BYTES = 64 << 10

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-from topicring.raft.core.state import Position
+from topicring.protocol.raft_state import Position
 
 
 @dataclass(slots=True)

@@ -6,11 +6,12 @@ from dataclasses import dataclass
 from typing import Any
 
 from topicring.model.errors import OutcomeUnknownError
+from topicring.protocol.raft_state import SnapshotPoint
+from topicring.protocol.state_size import StateSize
 from topicring.raft.core.leader import Leader
 from topicring.raft.core.log import EntryLog
-from topicring.raft.core.state import SnapshotPoint
-from topicring.raft.driver.machine import StateMachine, StateSize
-from topicring.raft.storage.disk import Snapshot
+from topicring.raft.driver.machine import StateMachine
+from topicring.storage.disk import Snapshot
 from topicring.transport.calls import fail_future
 
 # The work to apply an entry, in bytes: its command, and this much for being an entry at all.

@@ -9,8 +9,8 @@ import msgspec
 
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError
 from topicring.model.ring import MemberId, PeerInfo, generate_id
+from topicring.protocol.raft_methods import CHOOSE_SOURCE, END_TRANSFER, ChunkRequest, SourceRequest
 from topicring.raft.core.local import LocalState
-from topicring.raft.driver.messages import CHOOSE_SOURCE, END_TRANSFER, ChunkRequest, SourceRequest
 from topicring.raft.driver.messenger import Messenger
 from topicring.raft.driver.transfer import (
     MAX_FIRST_STALL_TIMEOUT,
@@ -19,10 +19,10 @@ from topicring.raft.driver.transfer import (
     fetch_chunks,
     format_transfer_label,
 )
-from topicring.raft.storage.disk import Disk, DiskFailedError, Snapshot, Spool
-from topicring.raft.storage.snapshot_file import SegmentFile
 from topicring.runtime.diagnostics import ActiveWarning, format_bytes
 from topicring.runtime.environment import Runtime
+from topicring.storage.disk import Disk, DiskFailedError, Snapshot, Spool
+from topicring.storage.snapshot_file import SegmentFile
 
 logger = logging.getLogger(__name__)
 

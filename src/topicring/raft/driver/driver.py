@@ -16,19 +16,19 @@ from msgspec.structs import replace
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import MemberId, PeerInfo
 from topicring.model.versions import PROTOCOL_VERSION_6
+from topicring.protocol.raft_messages import Append, Message, ShortAppend
+from topicring.protocol.raft_methods import Envelope, VoterReport
+from topicring.protocol.raft_state import DiskTrust
 from topicring.raft.core.errors import IdExpiredError
 from topicring.raft.core.forks import ForkGuard, ForkLostError, RivalForkError
 from topicring.raft.core.group_clock import MAX_TIME_GAP
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.log import EntryLog
-from topicring.raft.core.messages import Append, Message, ShortAppend
 from topicring.raft.core.node import Node
-from topicring.raft.core.state import DiskTrust
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.applier import Applier
 from topicring.raft.driver.id_check import IdCheck
 from topicring.raft.driver.machine import StateMachine
-from topicring.raft.driver.messages import Envelope, VoterReport
 from topicring.raft.driver.messenger import Messenger
 from topicring.raft.driver.polls import VoterPoller
 from topicring.raft.driver.rivalry import RivalryCheck
@@ -36,9 +36,9 @@ from topicring.raft.driver.router import LogRouter
 from topicring.raft.driver.snapshots import SnapshotManager
 from topicring.raft.driver.transfer import SnapshotSource
 from topicring.raft.driver.writer import LogWriter
-from topicring.raft.storage.disk import Disk, DiskFailedError, Snapshot, StoredReplica
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import Signal, TaskSet
+from topicring.storage.disk import Disk, DiskFailedError, Snapshot, StoredReplica
 
 _TIMER_RESOLUTION = 0.001  # uvloop rounds delays to this, also downward.
 _MIN_STALL = 0.05

@@ -13,9 +13,9 @@ from collections.abc import Callable
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import VOTER_COUNT, MemberId
+from topicring.protocol.raft_methods import GET_VOTER_REPORT, VoterReport
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
-from topicring.raft.driver.messages import GET_VOTER_REPORT, VoterReport
 from topicring.raft.driver.messenger import Messenger
 from topicring.runtime.environment import Runtime
 

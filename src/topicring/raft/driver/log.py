@@ -9,14 +9,14 @@ from topicring.model.clocks import ClockReading
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.impairment import Impairment
 from topicring.model.ring import Member, MemberId, PeerInfo
+from topicring.protocol.raft_state import Configuration, Lineage, Position
 from topicring.raft.core import rules
 from topicring.raft.core.errors import NotLeaderError
 from topicring.raft.core.forks import ForkLostError, RivalForkError
 from topicring.raft.core.leader import Leader
-from topicring.raft.core.state import Configuration, Lineage, Position
 from topicring.raft.driver.driver import UNCONFIRMED_ID, Driver
 from topicring.raft.driver.writer import WriteBarrier
-from topicring.raft.storage.disk import DiskSpace
+from topicring.storage.disk import DiskSpace
 
 _LINK_CHECK_PERIOD = 0.1
 

@@ -3,13 +3,13 @@
 from collections.abc import Iterable
 
 from topicring.model.ring import Member, MemberId, PeerInfo
-from topicring.raft.core.forks import ForkGuard, Stamp
+from topicring.protocol.raft_messages import Stamp, TermAnnouncement
+from topicring.protocol.raft_methods import SEND_BULK_MESSAGE, SEND_MESSAGE, Envelope
+from topicring.protocol.raft_state import Configuration, Lineage
+from topicring.raft.core.forks import ForkGuard
 from topicring.raft.core.local import OutgoingMessage
 from topicring.raft.core.log import EntryLog
-from topicring.raft.core.messages import TermAnnouncement
-from topicring.raft.core.state import Configuration, Lineage
-from topicring.raft.driver.messages import SEND_BULK_MESSAGE, SEND_MESSAGE, Envelope
-from topicring.raft.storage.disk import Identity
+from topicring.storage.disk import Identity
 from topicring.transport.endpoint import Endpoint
 
 # A leader or candidate may be missing from the configurations that this member has received.

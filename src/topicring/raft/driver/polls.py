@@ -14,14 +14,14 @@ from typing import Any
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import MemberId
 from topicring.model.versions import PROTOCOL_VERSION_6
+from topicring.protocol.method import Method
+from topicring.protocol.raft_methods import GET_LAST_POSITION, POLL_VOTER
+from topicring.protocol.raft_state import Configuration
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
-from topicring.raft.core.state import Configuration
-from topicring.raft.driver.messages import GET_LAST_POSITION, POLL_VOTER
 from topicring.raft.driver.messenger import Messenger
 from topicring.runtime.environment import Runtime
 from topicring.transport.calls import fail_future
-from topicring.transport.method import Method
 
 POLL_TIMEOUT = 2.0
 # While a poll is in flight, reads wait this long at most to share the next one.

@@ -3,8 +3,8 @@
 import math
 
 from topicring.model.ring import Member, PeerInfo
+from topicring.protocol.raft_state import Lineage
 from topicring.raft.core.forks import ForkGuard
-from topicring.raft.core.state import Lineage
 from topicring.raft.driver.messenger import Messenger
 
 _PROOF_TIMEOUT = 3.0

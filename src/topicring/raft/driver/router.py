@@ -5,7 +5,8 @@ from typing import Protocol
 
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, MemberId, PeerInfo
-from topicring.raft.driver.messages import (
+from topicring.protocol.method import Sender
+from topicring.protocol.raft_methods import (
     CHOOSE_SOURCE,
     END_TRANSFER,
     FETCH_CHUNK,
@@ -22,9 +23,8 @@ from topicring.raft.driver.messages import (
     VoterReport,
 )
 from topicring.raft.driver.transfer import SnapshotSource
-from topicring.raft.storage.disk import Identity
+from topicring.storage.disk import Identity
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import Sender
 
 
 class LogReceiver(Protocol):

@@ -12,8 +12,8 @@ from topicring.raft.driver.applier import Applier
 from topicring.raft.driver.download import SnapshotDownloader
 from topicring.raft.driver.messenger import Messenger
 from topicring.raft.driver.writer import LogWriter
-from topicring.raft.storage.disk import CorruptDataError, Disk, DiskSpace, Snapshot
 from topicring.runtime.environment import Runtime
+from topicring.storage.disk import CorruptDataError, Disk, DiskSpace, Snapshot
 
 logger = logging.getLogger(__name__)
 

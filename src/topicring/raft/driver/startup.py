@@ -8,11 +8,11 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 from topicring.model.ring import Member, generate_id
+from topicring.protocol.raft_state import Configuration, HardState, IdOrigin, SnapshotPoint
 from topicring.raft.core.modes import set_best_mode
-from topicring.raft.core.state import Configuration, HardState, IdOrigin, SnapshotPoint
 from topicring.raft.driver import watermark
 from topicring.raft.driver.watermark import Watermark
-from topicring.raft.storage.disk import CorruptDataError, Disk, Identity, Snapshot, StoredReplica
+from topicring.storage.disk import CorruptDataError, Disk, Identity, Snapshot, StoredReplica
 
 logger = logging.getLogger(__name__)
 

@@ -7,8 +7,8 @@ candidate that its copy was lost, and so help it to win a recovery election.
 import msgspec
 
 from topicring.model.ring import GroupId
-from topicring.raft.core.state import Lineage, Position, Tombstone
-from topicring.raft.storage.disk import Disk
+from topicring.protocol.raft_state import Lineage, Position, Tombstone
+from topicring.storage.disk import Disk
 
 _VALUE_NAME = "tombstones-v1"  # The suffix is the format version.
 _NO_TOMBSTONE = Tombstone()

@@ -17,22 +17,22 @@ import msgspec
 
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.model.ring import VOTER_COUNT, Member, MemberId, PeerInfo
-from topicring.raft.core.errors import NotLeaderError
-from topicring.raft.core.leader import Leader
-from topicring.raft.core.node import Node
-from topicring.raft.driver.applier import Applier
-from topicring.raft.driver.messages import (
+from topicring.protocol.method import CallError
+from topicring.protocol.raft_methods import (
     FETCH_CHUNK,
     Chunk,
     ChunkRequest,
     SourceReply,
     SourceRequest,
 )
-from topicring.raft.storage.disk import Snapshot
-from topicring.raft.storage.snapshot_file import encode_segments
+from topicring.raft.core.errors import NotLeaderError
+from topicring.raft.core.leader import Leader
+from topicring.raft.core.node import Node
+from topicring.raft.driver.applier import Applier
 from topicring.runtime.environment import Runtime
+from topicring.storage.disk import Snapshot
+from topicring.storage.snapshot_file import encode_segments
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import CallError
 
 MAX_TRANSFERS = 8
 MIN_CHUNK_BYTES = 32 << 10

@@ -7,8 +7,8 @@ directory itself is only the label of its checksums.
 import msgspec
 
 from topicring.model.ring import MemberId
-from topicring.raft.core.state import HardState, IdOrigin, Position
-from topicring.raft.storage.disk import Disk, Identity, StoredReplica
+from topicring.protocol.raft_state import HardState, IdOrigin, Position
+from topicring.storage.disk import Disk, Identity, StoredReplica
 
 
 class Watermark(msgspec.Struct, frozen=True, array_like=True, tag=1):

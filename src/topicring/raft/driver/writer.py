@@ -8,18 +8,18 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import replace
 
 from topicring.model.ring import generate_id
+from topicring.protocol.raft_state import Entry, HardState
 from topicring.raft.core.node import Node
-from topicring.raft.core.state import Entry, HardState
 from topicring.raft.driver.watermark import build_watermark, decode_watermark, write_watermark
-from topicring.raft.storage.disk import (
+from topicring.runtime.diagnostics import ActiveWarning
+from topicring.runtime.tasks import Signal
+from topicring.storage.disk import (
     CorruptDataError,
     Disk,
     DiskFailedError,
     Snapshot,
     StoredReplica,
 )
-from topicring.runtime.diagnostics import ActiveWarning
-from topicring.runtime.tasks import Signal
 
 logger = logging.getLogger(__name__)
 

@@ -11,14 +11,18 @@ from topicring.curve.interval import Interval, increment_key
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import TopicringError
 from topicring.model.keys import Keys, decode_keys, search_keys, sort_unique_keys, view_key_strings
-from topicring.replica.commands import Write
+from topicring.protocol.commands import Write
+from topicring.protocol.handoff_messages import (
+    SMALL_STEP_TIMEOUT,
+    STEP_TIMEOUT,
+    HandoffRefusedError,
+)
+from topicring.protocol.replica_messages import MAX_WRITE_BYTES
+from topicring.protocol.steps import Handoff, Seal, Stage
 from topicring.replica.group_caller import ATTEMPT_TIMEOUT
-from topicring.replica.handoff.messages import SMALL_STEP_TIMEOUT, STEP_TIMEOUT, HandoffRefusedError
-from topicring.replica.handoff.steps import Handoff, Seal, Stage
 from topicring.replica.handoff.window import CopyWindow
-from topicring.replica.history import filter_records, group_records
-from topicring.replica.messages import MAX_WRITE_BYTES
-from topicring.replica.state import RangeState
+from topicring.replica.state.history import filter_records, group_records
+from topicring.replica.state.range_state import RangeState
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
 

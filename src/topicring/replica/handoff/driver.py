@@ -8,11 +8,8 @@ import functools
 import logging
 
 from topicring.model.ring import RangeRecord
-from topicring.replica.context import ReplicaContext
-from topicring.replica.group_caller import GroupCaller
-from topicring.replica.handoff import steps
-from topicring.replica.handoff.copier import ROWS_PER_STAGE, Copier
-from topicring.replica.handoff.messages import (
+from topicring.protocol import steps
+from topicring.protocol.handoff_messages import (
     GET_PHASE,
     PROPOSE_STEP,
     SMALL_STEP_TIMEOUT,
@@ -21,7 +18,10 @@ from topicring.replica.handoff.messages import (
     PhaseRequest,
     StepRequest,
 )
-from topicring.replica.handoff.steps import Handoff, Incoming, Outgoing, Participant, SourcePhase
+from topicring.protocol.steps import Handoff, Incoming, Outgoing, Participant, SourcePhase
+from topicring.replica.context import ReplicaContext
+from topicring.replica.group_caller import GroupCaller
+from topicring.replica.handoff.copier import ROWS_PER_STAGE, Copier
 from topicring.replica.replica import Replica
 
 logger = logging.getLogger(__name__)

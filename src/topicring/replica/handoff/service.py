@@ -5,8 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.ring import PeerInfo, can_adopt_keys, would_merge_exclude_peers
-from topicring.replica.context import ReplicaContext
-from topicring.replica.handoff.messages import (
+from topicring.protocol.handoff_messages import (
     GET_PHASE,
     PROPOSE_STEP,
     STEP_TIMEOUT,
@@ -15,12 +14,13 @@ from topicring.replica.handoff.messages import (
     StepReply,
     StepRequest,
 )
-from topicring.replica.handoff.room import RoomService
-from topicring.replica.handoff.steps import Handoff, Reserve, Seal, Stage
-from topicring.replica.messages import Redirect
+from topicring.protocol.method import CallError, Sender
+from topicring.protocol.replica_messages import Redirect
+from topicring.protocol.steps import Handoff, Reserve, Seal, Stage
+from topicring.replica.context import ReplicaContext
+from topicring.replica.handoff.capacity import RoomService
 from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
-from topicring.transport.method import CallError, Sender
 
 # After this many seconds without a heartbeat, the leader may be dead.
 MAX_LEADER_SILENCE = 1.0

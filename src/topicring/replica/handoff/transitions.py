@@ -1,9 +1,9 @@
 """The effect of each handoff step on a group's state. A step out of sequence returns False."""
 
 from topicring.model.batch import DescriptorBatch
-from topicring.replica.handoff import steps
-from topicring.replica.handoff.steps import Handoff, Incoming, Outgoing, SourcePhase, TargetPhase
-from topicring.replica.state import RangeState, remove_edge
+from topicring.protocol import steps
+from topicring.protocol.steps import Handoff, Incoming, Outgoing, SourcePhase, TargetPhase
+from topicring.replica.state.range_state import RangeState, remove_edge
 
 
 def apply_source_step(state: RangeState, step: steps.SourceStep, index: int) -> bool:

@@ -15,7 +15,7 @@ from topicring.model.api import ErrorDetail, ErrorResponse, QueryStats, describe
 from topicring.model.batch import DescriptorBatch
 from topicring.model.connection_id import CONNECTION_ID_HEADER
 from topicring.model.errors import OverloadedError, TopicringError, UnauthenticatedError
-from topicring.replica.messages import RawHit
+from topicring.protocol.replica_messages import RawHit
 
 RETRY_AFTER_SECONDS = 1
 

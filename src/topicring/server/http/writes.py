@@ -26,7 +26,7 @@ from topicring.model.json_text import parse_number
 from topicring.model.manifest import Manifest
 from topicring.model.request_id import add_request_scope
 from topicring.model.topic_space import check_topic_space
-from topicring.replica.messages import RowOutcome
+from topicring.protocol.replica_messages import RowOutcome
 from topicring.server.http.decoding import SLICE_ITEM_COUNT, BatchDecoder, decode_body
 from topicring.server.http.responses import Response, describe_error, encode_json
 from topicring.server.http.routing import Call, Operation

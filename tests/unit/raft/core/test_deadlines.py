@@ -5,10 +5,10 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.raft.core.group import TIMING, Group, create_member
+from tests.support.raft.group import TIMING, Group, create_member
 from topicring.model.clocks import MAX_CLOCK_OFFSET, LeaseMode
+from topicring.protocol.raft_messages import TimeoutNow, VoteRequest
 from topicring.raft.core import rules
-from topicring.raft.core.messages import TimeoutNow, VoteRequest
 
 HOLDER = 6
 

@@ -1,9 +1,9 @@
 import pytest
 
-from tests.unit.raft.core.failover import crash_leader
-from tests.unit.raft.core.group import TIMING, Group
+from tests.support.raft.failover import crash_leader
+from tests.support.raft.group import TIMING, Group
+from topicring.protocol.raft_messages import Vote, VoteRequest
 from topicring.raft.core.errors import NotLeaderError
-from topicring.raft.core.messages import Vote, VoteRequest
 from topicring.raft.core.timing import Timing
 
 WAN_DELAY = 0.0825

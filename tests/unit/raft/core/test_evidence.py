@@ -6,9 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from topicring.model.ring import Member, PeerInfo
-from topicring.raft.core import rules
-from topicring.raft.core.progress import Progress
-from topicring.raft.core.state import (
+from topicring.protocol.raft_state import (
     Configuration,
     DiskTrust,
     ElectorEvidence,
@@ -18,6 +16,8 @@ from topicring.raft.core.state import (
     Settings,
     WatermarkEvidence,
 )
+from topicring.raft.core import rules
+from topicring.raft.core.progress import Progress
 
 MEMBERS = tuple(Member(ord(name), PeerInfo(name, name, name, ""), True) for name in "abcde")
 INTACT = ElectorEvidence(False, WatermarkEvidence(), DiskTrust.UNCONFIRMED)

@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.raft.core.group import DiskImage, Group, create_member
+from tests.support.raft.group import DiskImage, Group, create_member
 from tests.unit.raft.core.test_recovery import reboot_members
 
 FOUNDER_IDS, LATER_IDS = (1, 2, 3), (4, 5)

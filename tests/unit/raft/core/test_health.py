@@ -1,6 +1,6 @@
-from tests.unit.raft.core.group import TIMING, Group
+from tests.support.raft.group import TIMING, Group
 from topicring.model.impairment import Impairment
-from topicring.raft.core.messages import Append, Status
+from topicring.protocol.raft_messages import Append, Status
 
 
 def get_verdicts(group):

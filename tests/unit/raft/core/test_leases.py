@@ -3,10 +3,10 @@ import math
 
 import pytest
 
-from tests.unit.raft.core.group import TIMING, Group
+from tests.support.raft.group import TIMING, Group
 from topicring.model.ring import MAX_CLOCK_DRIFT
+from topicring.protocol.raft_messages import Append, Grant, Status, TimeoutNow
 from topicring.raft.core.lease import LeaseHolder
-from topicring.raft.core.messages import Append, Grant, Status, TimeoutNow
 
 
 def test_commit_waits_for_an_unreachable_lease_holder():

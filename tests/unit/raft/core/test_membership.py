@@ -1,9 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.raft.core.group import Group, create_member
+from tests.support.raft.group import Group, create_member
 from topicring.model.errors import UnavailableError
-from topicring.raft.core.messages import Append, VoteRequest
+from topicring.protocol.raft_messages import Append, VoteRequest
 
 
 def admit_learner(leader, member_id):

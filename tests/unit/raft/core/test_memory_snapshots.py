@@ -2,11 +2,11 @@
 
 import pytest
 
-from tests.unit.raft.core.group import TIMING, Group
+from tests.support.raft.group import TIMING, Group
 from tests.unit.raft.core.test_recovery import has_leader
+from topicring.protocol.raft_messages import VoteRequest
 from topicring.raft.core.errors import StateRollbackError
 from topicring.raft.core.group_clock import MAX_TIME_GAP
-from topicring.raft.core.messages import VoteRequest
 
 
 def take_snapshot(group, member_id, age=TIMING.lease_duration):

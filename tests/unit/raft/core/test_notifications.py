@@ -1,6 +1,6 @@
 import pytest
 
-from tests.unit.raft.core.group import TIMING, Group
+from tests.support.raft.group import TIMING, Group
 
 
 def start_stream(gap, write_count=10, delay=0.001):

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.unit.raft.core.fuzzer import (
+from tests.support.raft.fuzzer import (
     BarrierFuzzer,
     ClockFuzzer,
     ConfirmationFuzzer,

@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.raft.core.group import TIMING, Group
+from tests.support.raft.group import TIMING, Group
 from tests.unit.raft.core.test_membership import replace_voter
+from topicring.protocol.raft_state import Configuration, IdOrigin, Tombstone
 from topicring.raft.core.local import CONFIRMATION_LIFETIME
-from topicring.raft.core.state import Configuration, IdOrigin, Tombstone
 from topicring.raft.core.timing import Timing
 
 

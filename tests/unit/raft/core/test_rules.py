@@ -11,9 +11,9 @@ from tests.unit.raft.core import test_forks as forks
 from tests.unit.raft.core import test_leases as leases
 from tests.unit.raft.core import test_membership as membership
 from tests.unit.raft.core import test_recovery as recovery
+from topicring.protocol.raft_state import DiskTrust
 from topicring.raft.core import rules
 from topicring.raft.core.errors import InvariantError, StateRollbackError
-from topicring.raft.core.state import DiskTrust
 
 
 def allow_all(*_):

@@ -1,9 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.raft.core.group import TIMING
+from tests.support.raft.group import TIMING
 from tests.unit.raft.core.test_syncs import start_selective_group
-from topicring.raft.core.messages import Ack, ShortAppend
+from topicring.protocol.raft_messages import Ack, ShortAppend
 
 
 def intercept_next_write(message_type, member_id):

@@ -4,7 +4,7 @@ import copy
 
 import pytest
 
-from tests.unit.raft.core.fuzzer import Fuzzer
+from tests.support.raft.fuzzer import Fuzzer
 from topicring.raft.core.node import Node
 
 

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.unit.raft.core.group import TIMING, Group, create_member
+from tests.support.raft.group import TIMING, Group, create_member
 
 
 def count_syncs(group, write_count, is_routine=False):

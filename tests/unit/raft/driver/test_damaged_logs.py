@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tests.unit.raft.driver.cluster import run_in_simulation
+from tests.support.raft.cluster import run_in_simulation
 
 
 async def check_rewritten_copies(cluster):

@@ -2,9 +2,9 @@
 
 import asyncio
 
-from tests.unit.raft.driver.cluster import run_in_simulation
-from topicring.raft.driver.machine import StateSize
-from topicring.raft.storage.disk import DiskSpace
+from tests.support.raft.cluster import run_in_simulation
+from topicring.protocol.state_size import StateSize
+from topicring.storage.disk import DiskSpace
 
 LOW_SPACE = DiskSpace(free_bytes=2 << 20, total_bytes=16 << 20)
 

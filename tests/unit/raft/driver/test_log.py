@@ -4,11 +4,11 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.network import Partition
-from tests.unit.raft.driver.cluster import run_in_simulation
+from tests.support.raft.cluster import run_in_simulation
+from tests.support.simulation.network import Partition
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.raft.core.errors import NotLeaderError
-from topicring.raft.storage.disk import DiskFailedError
+from topicring.storage.disk import DiskFailedError
 
 
 @run_in_simulation

@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from topicring.raft.driver.machine import StateSize
+from topicring.protocol.state_size import StateSize
 from topicring.raft.driver.snapshots import SnapshotManager
 
 

@@ -3,10 +3,10 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.network import Partition
-from tests.unit.raft.driver.cluster import run_in_simulation
+from tests.support.raft.cluster import run_in_simulation
+from tests.support.simulation.network import Partition
 from topicring.model.errors import UnavailableError
-from topicring.raft.driver.messages import GET_LAST_POSITION
+from topicring.protocol.raft_methods import GET_LAST_POSITION
 
 
 async def record_polled_names(server, awaitable):

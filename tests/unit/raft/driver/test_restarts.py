@@ -2,13 +2,13 @@ import asyncio
 
 import pytest
 
-from tests.simulation.network import Partition
-from tests.unit.raft.driver.cluster import run_in_simulation
+from tests.support.raft.cluster import run_in_simulation
+from tests.support.simulation.network import Partition
 from topicring.model.errors import OutcomeUnknownError
+from topicring.protocol.raft_state import Configuration, Entry, HardState, SnapshotPoint
 from topicring.raft.core.errors import IdExpiredError
-from topicring.raft.core.state import Configuration, Entry, HardState, SnapshotPoint
 from topicring.raft.driver.watermark import Watermark, is_rolled_back
-from topicring.raft.storage.disk import Identity, Snapshot, StoredReplica
+from topicring.storage.disk import Identity, Snapshot, StoredReplica
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,7 @@ import itertools
 
 import pytest
 
-from tests.unit.raft.driver.cluster import run_in_simulation
+from tests.support.raft.cluster import run_in_simulation
 from topicring.raft.driver.transfer import MAX_TRANSFERS
 
 LARGE_COMMAND = bytes(1 << 20)

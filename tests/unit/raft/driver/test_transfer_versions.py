@@ -5,10 +5,10 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation.runtime import SimulatedRuntime
-from tests.unit.raft.driver.cluster import Server, run_in_simulation
+from tests.support.raft.cluster import Server, run_in_simulation
+from tests.support.simulation.runtime import SimulatedRuntime
 from topicring.model.errors import UnavailableError
-from topicring.raft.driver.messages import ChunkRequest
+from topicring.protocol.raft_methods import ChunkRequest
 from topicring.raft.driver.transfer import MAX_CHUNK_BYTES, SnapshotSource, fetch_chunks
 from topicring.transport.frames import PROTOCOL_VERSION
 

@@ -2,9 +2,9 @@ import asyncio
 import random
 from unittest import mock
 
-from tests.simulation.interface import Shaper
-from tests.simulation.runtime import SimulatedRuntime
-from tests.unit.raft.driver.cluster import ListMachine, Server, run_in_simulation
+from tests.support.raft.cluster import ListMachine, Server, run_in_simulation
+from tests.support.simulation.interface import Shaper
+from tests.support.simulation.runtime import SimulatedRuntime
 from topicring.model.ring import PeerInfo
 from topicring.raft.driver import download
 from topicring.raft.driver.transfer import SnapshotSource

@@ -1,0 +1,158 @@
+"""The permanent record of one recovery, and how several of them relate. Pure."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from topicring.curve.interval import Interval
+from topicring.model.ring import GroupId, PeerInfo
+from topicring.protocol.raft_state import Lineage, Position
+from topicring.raft.core import rules
+
+
+class CopyVersion(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """How recent a copy is: the generation and the log index of the owner that it comes from."""
+
+    generation: int
+    index: int
+    is_written: bool = True  # Only release 0.5 reads it, to settle rival recoveries by itself.
+
+
+class Restoration(msgspec.Struct, frozen=True, array_like=True):
+    """The copy from which a recovery has restored `interval`."""
+
+    interval: Interval
+    version: CopyVersion  # (0, 0) if the keys restarted empty.
+    # Its log, whose prefixes are redundant. No group if a rejected rival could pass for one.
+    group_id: GroupId | None = None
+    position: Position = (0, 0)
+    recovery_id: int = 0
+    lineage: Lineage | None = None
+
+    def includes(self, other: "Restoration") -> bool:
+        """Whether this copy certainly has every committed write of `other`."""
+        if self.lineage is None or other.lineage is None:
+            return other.version.generation < max(self.version.generation, 1)
+        if self.group_id != other.group_id:
+            return other.version <= self.version
+        if (index := rules.find_fork_index(other.lineage, self.lineage)) is not None:
+            return not rules.has_own_commands(other.lineage, self.lineage, index)
+        return (other.lineage.command_position or other.position) <= self.position
+
+
+class Dispute(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """A member's statement that its group was still serving `interval` when a fence gave it up."""
+
+    group_id: GroupId
+    interval: Interval
+
+
+DisputeId = tuple[int, GroupId]  # The generation of the fence, and the group that disputes it.
+
+
+class Fence(msgspec.Struct, frozen=True, array_like=True):
+    generation: int  # Of the new owners of `intervals`. Identifies the recovery.
+    # The keys that no live group owned, or that one was moving with a dead group.
+    intervals: tuple[Interval, ...]
+    dead_ids: tuple[GroupId, ...]
+    live_ids: tuple[GroupId, ...]
+    peers: tuple[PeerInfo, ...]  # May hold fenced copies, which a repeated recovery must find.
+    # Of the highest fence that the surveyed peers knew, or 0. None up to release 0.2.
+    parent_generation: int | None = None
+    # Of all fences that they knew. Release 0.4 neither sets nor passes on the fields from here on.
+    known_generations: tuple[int, ...] | None = None
+    restorations: tuple[Restoration, ...] = ()
+    owner_names: tuple[str, ...] = ()  # The peers that were to take keys over.
+    is_settlement: bool = False  # It has chosen between the sides of a dispute or of rivals.
+    # The median wall time of the survey. Release 0.5 neither sets nor passes on the rest.
+    survey_time: float | None = None
+    replaced_ids: tuple[GroupId, ...] = ()  # Serving groups that its grant gives up on purpose.
+    resolved_disputes: tuple[DisputeId, ...] = ()  # All that its survey knew.
+    disputes: tuple[Dispute, ...] = ()  # Against this fence, sorted. The only field that grows.
+
+    def merge(self, other: "Fence") -> "Fence":
+        """Combine two copies of one fence, of which an older release may have shortened either."""
+        longest = max(
+            (self, other),
+            key=lambda fence: (fence.known_generations is not None, fence.survey_time is not None),
+        )
+        disputes = tuple(sorted({*self.disputes, *other.disputes}))
+        return msgspec.structs.replace(longest, disputes=disputes)
+
+    def covers(self, group_id: GroupId, generation: int, interval: Interval | None) -> bool:
+        """The overlap test covers groups that no surveyed peer had heard of."""
+        if generation >= self.generation or group_id in self.live_ids:
+            return False
+        return group_id in self.dead_ids or self.overlaps(interval)
+
+    def overlaps(self, interval: Interval | None) -> bool:
+        return interval is not None and any(map(interval.overlaps, self.intervals))
+
+    def find_restoration(self, part: Interval) -> Restoration:
+        """`part` is within one of `intervals`. Release 0.4 names no copies."""
+        sources = (each for each in self.restorations if each.interval.covers(part))
+        return next(sources, Restoration(part, CopyVersion(0, 0)))
+
+    def overrides(self, other: "Fence") -> bool:
+        """Whether `other` is void. Between two rivals of release 0.4, the higher one has won."""
+        if self.known_generations is not None or other.known_generations is not None:
+            return False
+        if self.parent_generation is not None:
+            return self.parent_generation < other.generation < self.generation
+        has_conflict = not set(self.live_ids).isdisjoint(other.dead_ids)
+        return has_conflict and self.generation > other.generation
+
+
+def find_origin(fences: Sequence[Fence], generation: int) -> Fence | None:
+    """Return the last recovery before `generation`: handoffs add far less than a recovery.
+
+    `fences` are in descending order of generation, as in `find_sides`.
+    """
+    return next((fence for fence in fences if fence.generation <= generation), None)
+
+
+def build_histories(fences: Sequence[Fence]) -> dict[int, set[int]]:
+    """Map each fence's generation to itself and to those of all fences that its recovery knew."""
+    histories: dict[int, set[int]] = {}
+    for fence in reversed(fences):
+        known = fence.known_generations
+        if known is None:
+            settled = (each.generation for each in fences if each.known_generations is None)
+            known = (fence.parent_generation or 0, *settled)
+        histories[fence.generation] = {fence.generation}.union(
+            *(histories.get(generation, ()) for generation in known)
+        )
+    return histories
+
+
+def find_sides(fences: Sequence[Fence]) -> list[list[Fence]]:
+    """Return the histories of rival recoveries, without the fences that all of them share.
+
+    Recoveries are rivals if they ran without knowledge of each other, and no later one knew both.
+    """
+    histories = build_histories(fences).values()
+    sides = [history for history in histories if not any(history < other for other in histories)]
+    if len(sides) < 2:
+        return []
+    shared = set.intersection(*sides)
+    return [[fence for fence in fences if fence.generation in side - shared] for side in sides]
+
+
+def list_dispute_ids(fences: Sequence[Fence]) -> tuple[DisputeId, ...]:
+    dispute_ids = {(f.generation, dispute.group_id) for f in fences for dispute in f.disputes}
+    return tuple(sorted(dispute_ids))
+
+
+def find_open_disputes(fences: Sequence[Fence]) -> list[tuple[Fence, Dispute]]:
+    """Return each dispute that no recovery has resolved, with the fence that it is against.
+
+    A replaced group disputes a fence only if a peer of release 0.5 has dropped `replaced_ids`.
+    """
+    resolved_ids = {dispute_id for fence in fences for dispute_id in fence.resolved_disputes}
+    return [
+        (fence, dispute)
+        for fence in fences
+        for dispute in fence.disputes
+        if dispute.group_id not in fence.replaced_ids
+        and (fence.generation, dispute.group_id) not in resolved_ids
+    ]

@@ -1,0 +1,269 @@
+"""The reader of CSV and TSV. The header determines the delimiter, and may follow title rows."""
+
+import collections
+import contextlib
+import csv
+import itertools
+import re
+import reprlib
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from topicring.files.columns import Layout, Record, normalize_name
+from topicring.files.completeness import is_exported_line, is_marked_export
+from topicring.files.decoders import CSV_DECODER, DECODERS, EXPORT_DECODER, Decoder
+from topicring.files.export_record import RECORD_NAME
+from topicring.files.formats import InvalidFileError
+from topicring.files.numbers import is_truncated_number, split_list
+from topicring.files.publishers import get_exported_id
+from topicring.files.records import MAX_LINE_LENGTH, TextRecordReader
+from topicring.files.text_cells import ESCAPE_HINT, TextCellDecoder, has_spaced_delimiter
+
+MAX_HEADER_LINE = 50
+
+_DELIMITERS = ",;\t|"
+_NUMERIC_PATTERN = re.compile(r"[-+0-9.,eE ]+")
+_LINE_BREAK_PATTERN = re.compile(r"\r\n?|\n")
+_REFERENCE_ROW_COUNT = 32  # Enough for `is_truncated_number` with two dimensions.
+_QUOTING_REMEDY = (
+    "remove any stray quotation marks, or pass --dialect text if they are ordinary text"
+)
+
+
+_SplitRow = tuple[list[str], str, int]  # The cells, the text and the number of lines of a row.
+
+
+class _Header(NamedTuple):
+    names: list[str]
+    delimiter: str
+    preceding_rows: list[list[str]]
+    line_count: int  # Up to the header's end. A quoted cell can span lines.
+
+    @property
+    def row_number(self) -> int:
+        return len(self.preceding_rows) + 1
+
+
+class _SplitError(Exception):
+    """The text that starts with `row_text` is not a row of the dialect."""
+
+    def __init__(self, reason: csv.Error, row_text: str) -> None:
+        super().__init__(reason)
+        self.row_text = row_text
+
+
+class DelimitedReader(TextRecordReader):
+    def read_records(self) -> Iterator[Record]:
+        csv.field_size_limit(MAX_LINE_LENGTH)
+        lines = self._read_lines()
+        first_lines = list(itertools.islice(lines, MAX_HEADER_LINE))
+        if all(map(str.isspace, itertools.chain(first_lines, lines))):
+            return iter(())
+        header, layout = self._find_header(first_lines)
+        self._skip_title_rows(header, layout)
+        if header.delimiter == ";":
+            self.conventional_decimal_separator = ","
+        body_lines = itertools.chain(first_lines[header.line_count :], lines)
+        header_line = first_lines[header.line_count - 1]
+        is_marked = is_marked_export(header_line)
+        decoder = self._select_decoder(is_marked)
+        self.text_cells = TextCellDecoder(
+            decoder, header_line, header.delimiter, layout, self._options
+        )
+        rows = _split_rows(body_lines, header, decoder or CSV_DECODER)
+        if layout.id_and_publisher and not is_marked:
+            rows = self._detect_unmarked_export(rows, header_line, layout)
+        return self._read_body(rows, header, layout, self.text_cells)
+
+    def _select_decoder(self, is_marked_export: bool) -> Decoder | None:
+        dialect = self._options.dialect
+        if not is_marked_export:
+            return DECODERS[dialect] if dialect else None
+        if dialect and DECODERS[dialect] != EXPORT_DECODER:
+            raise InvalidFileError(
+                f"the file is an export by 0.5.0 or later, which --dialect {dialect} would "
+                "misread; omit that option"
+            )
+        return EXPORT_DECODER
+
+    def _detect_unmarked_export(
+        self, rows: Iterator[_SplitRow], header_line: str, layout: Layout
+    ) -> Iterator[_SplitRow]:
+        """A catalog can have its own `id` and `publisher`, so only a descriptor's id counts."""
+        has_rows = False
+        for row in rows:
+            cells = row[0]
+            has_rows = has_rows or not _is_empty(cells)
+            if len(cells) == len(layout.names) and get_exported_id(layout, cells):
+                self._accept_unmarked_export()
+            yield row
+        if not has_rows and is_exported_line(header_line):
+            self._accept_unmarked_export()
+
+    def _find_header(self, lines: list[str]) -> tuple[_Header, Layout]:
+        errors = []
+        has_quoting = DECODERS[self._options.dialect or "csv"].has_quoting
+        # A title row such as "Source,NOAA" is a candidate too, so the widest one's error is shown.
+        for header in _find_header_candidates(lines, has_quoting):
+            try:
+                return header, self._resolve_layout(header.names)
+            except InvalidFileError as error:
+                errors.append((sum(map(bool, header.names)), f"row {header.row_number}: {error}"))
+        if errors:
+            raise InvalidFileError(max(errors)[1])
+        raise InvalidFileError(
+            f"no header with a 'source' column is in the first {MAX_HEADER_LINE} lines, with "
+            f"commas, semicolons, tabs or '|' as the delimiter; line 1 is {reprlib.repr(lines[0])}"
+        )
+
+    def _skip_title_rows(self, header: _Header, layout: Layout) -> None:
+        for row_number, cells in enumerate(header.preceding_rows, 1):
+            self.title_row_count += not _is_empty(cells)
+            if self._has_vector(cells, layout):
+                raise InvalidFileError(
+                    f"row {row_number} has a vector but precedes the header in row "
+                    f"{header.row_number}; move the header above the data"
+                )
+        for row_number, cells in enumerate([*header.preceding_rows, header.names], 1):
+            if self._count_quoted_vectors(cells, header.delimiter, layout):
+                raise InvalidFileError(
+                    f"row {row_number}: a quoted cell encloses rows of data; {_QUOTING_REMEDY}"
+                )
+
+    def _read_body(
+        self, rows: Iterator[_SplitRow], header: _Header, layout: Layout, decoder: TextCellDecoder
+    ) -> Iterator[Record]:
+        row_number, column_count = header.row_number, len(header.names)
+        last_rows: collections.deque[list[str]] = collections.deque(maxlen=_REFERENCE_ROW_COUNT)
+        cells: list[str] = []
+        line_number = header.line_count
+        record_index = header.names.index(RECORD_NAME) if RECORD_NAME in header.names else None
+        try:
+            for row_number, (cells, row_text, span) in enumerate(rows, header.row_number + 1):
+                line_number += span
+                if record_index is not None and len(cells) == column_count and cells[record_index]:
+                    self._add_export_record(cells[record_index].strip())
+                    cells[record_index] = ""
+                if _is_empty(cells):
+                    continue
+                decoder.set_row(row_number, cells, row_text)
+                if span > 1 and (
+                    decoder.may_join_rows()
+                    or self._count_quoted_vectors(cells, header.delimiter, layout) > 1
+                ):
+                    reason = _describe_merge(line_number, span)
+                    yield row_number, None, f"{reason}; {_QUOTING_REMEDY}"
+                elif len(cells) != column_count:
+                    reason = _describe_cell_count(cells, header.names)
+                    yield row_number, None, reason + _format_dialect_hint(row_text)
+                elif layout.source and cells[0].startswith("# "):
+                    yield row_number, None, _describe_comment(cells[0])
+                else:
+                    last_rows.append(cells)
+                    yield row_number, layout, cells
+        except _SplitError as error:
+            decoder.set_row(row_number + 1, (), error.row_text)
+            raise InvalidFileError(
+                f"row {row_number + 1}: {error}; a quotation mark is unbalanced, or the file is "
+                f"truncated{_format_dialect_hint(error.row_text)}"
+            ) from None
+        self.may_end_mid_row = not self._has_final_line_break
+        ends_in_row = self.may_end_mid_row and last_rows and last_rows[-1] is cells
+        if ends_in_row and (number := _find_truncated_coordinate(last_rows, layout)):
+            reason = f"the last number, {number!r}, has fewer digits than the others"
+            yield row_number, None, f"{reason}; if it is complete, add a line break after it"
+
+    def _has_vector(self, cells: list[str], layout: Layout) -> bool:
+        values = _get_coordinates(cells, layout)
+        is_numeric = all(map(_NUMERIC_PATTERN.fullmatch, values))
+        return is_numeric and len(values) == self._exchange.dimensions
+
+    def _count_quoted_vectors(self, cells: list[str], delimiter: str, layout: Layout) -> int:
+        """Count the lines of `cells` that would be rows with a vector, without their quoting.
+
+        Two stray quotation marks make one valid row of all the lines between them. The lines of a
+        real multi-line cell hold at most one vector: that of their own row.
+        """
+        lines: list[list[str]] = [[]]
+        for cell in cells:
+            first, *others = _LINE_BREAK_PATTERN.split(cell)
+            lines[-1] += first.split(delimiter) if others else [cell]
+            lines += [other.split(delimiter) for other in others]
+        return sum(self._has_vector(line, layout) for line in lines)
+
+
+def _split_rows(lines: Iterator[str], header: _Header, decoder: Decoder) -> Iterator[_SplitRow]:
+    lines, raw_lines = itertools.tee(lines)
+    rows = decoder.split_rows(lines, header.delimiter, has_spaced_delimiter(header.names))
+    line_count = 0
+    try:
+        for cells in rows:
+            span, line_count = rows.line_num - line_count, rows.line_num
+            row_text = next(raw_lines) if span == 1 else "".join(itertools.islice(raw_lines, span))
+            yield cells, row_text, span
+    except csv.Error as error:
+        row_text = "".join(itertools.islice(raw_lines, rows.line_num - line_count))
+        raise _SplitError(error, row_text) from None
+
+
+def _get_coordinates(cells: list[str], layout: Layout) -> list[str]:
+    values = [cells[index] for index in layout.vector if index < len(cells)]
+    return split_list(values[0]) if len(values) == len(layout.vector) == 1 else values
+
+
+def _find_truncated_coordinate(last_rows: Sequence[list[str]], layout: Layout) -> str | None:
+    """Return the coordinate at the very end of the file, if it appears to have lost digits."""
+    last_cell = last_rows[-1][-1]
+    if len(layout.names) - 1 not in layout.vector or not re.search(r"[0-9.,]\Z", last_cell):
+        return None
+    coordinates = [value for cells in last_rows for value in _get_coordinates(cells, layout)]
+    number = split_list(last_cell)[-1] if len(layout.vector) == 1 else last_cell
+    coordinates.remove(number)
+    return number if is_truncated_number(number, coordinates) else None
+
+
+def _find_header_candidates(lines: list[str], has_quoting: bool) -> list[_Header]:
+    """Return, in file order, the rows that have a cell `source` under some delimiter."""
+    candidates = []
+    for delimiter in _DELIMITERS:
+        reader = csv.reader(
+            lines, delimiter=delimiter, quoting=csv.QUOTE_MINIMAL if has_quoting else csv.QUOTE_NONE
+        )
+        rows: list[list[str]] = []
+        with contextlib.suppress(csv.Error):  # A wrong delimiter can exceed the cell size limit.
+            for cells in reader:
+                if "source" in map(normalize_name, cells):
+                    candidates.append(_Header(cells, delimiter, rows.copy(), reader.line_num))
+                rows.append(cells)
+    return sorted(candidates, key=lambda header: header.line_count)
+
+
+def _is_empty(cells: list[str]) -> bool:
+    return not any(map(str.strip, cells))
+
+
+def _describe_cell_count(cells: list[str], names: list[str]) -> str:
+    counts = f"expected {len(names)} cells as in the header, got {len(cells)}"
+    if len(cells) > len(names):
+        return f"{counts}; quote each cell that contains the delimiter"
+    return (
+        f"{counts}: column {names[len(cells)]!r} is missing after {reprlib.repr(cells[-1])}; "
+        "the row is truncated or is not data"
+    )
+
+
+def _describe_merge(last_line_number: int, line_count: int) -> str:
+    return (
+        f"a quoted cell joins lines {last_line_number - line_count + 1} to {last_line_number}, "
+        "which are separate rows"
+    )
+
+
+def _describe_comment(cell: str) -> str:
+    return f"{reprlib.repr(cell)} starts a comment; {ESCAPE_HINT}"
+
+
+def _format_dialect_hint(row_text: str) -> str:
+    if "\\" in row_text:
+        return "; if its backslashes are escapes, pass --dialect postgresql, mysql or mysql-csv"
+    return f"; {_QUOTING_REMEDY}" if '"' in row_text else ""

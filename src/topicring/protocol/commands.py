@@ -1,0 +1,132 @@
+"""The commands in a group's log: writes, handoff steps, takeovers and evictions."""
+
+import msgspec
+
+from topicring.curve.interval import KEY_BYTES, Interval, increment_key
+from topicring.model.batch import DescriptorBatch
+from topicring.model.errors import TopicringError
+from topicring.model.keys import count_keys
+from topicring.model.request_id import ADMINISTRATOR_SCOPE, REQUEST_ID_BYTES
+from topicring.model.ring import GroupId
+from topicring.protocol.replica_messages import Deletion, Registration
+from topicring.protocol.request_records import (
+    SCOPE_OFFSET,
+    compute_deletion_digest,
+    compute_digests,
+)
+from topicring.protocol.steps import SourceStep, TargetStep
+
+
+class Takeover(msgspec.Struct, array_like=True, tag=30, forbid_unknown_fields=True):
+    """Part of a recovery: sets the group's interval, and ends its handoff with a dead group."""
+
+    previous_generation: int
+    generation: int
+    interval: Interval
+    dead_ids: tuple[GroupId, ...]
+    request_floor: bytes
+
+
+class FloorCorrection(msgspec.Struct, array_like=True, tag=38, forbid_unknown_fields=True):
+    """Lowers a `Takeover.request_floor`. Only leaders up to release 0.5 have logged it."""
+
+    request_floor: bytes
+
+
+class Eviction(msgspec.Struct, array_like=True, tag=39, forbid_unknown_fields=True):
+    """Evicts some of the deduplication records that were issued up to this time.
+
+    Above the hard limits it also evicts later ones, as a bare Registration or Deletion does. All
+    three occur only in the logs of earlier releases.
+    """
+
+    last_issue_time_ms: int
+
+
+class StrictEviction(Eviction, tag=61):
+    """Evicts no later record, whatever the size of the history."""
+
+
+class TimedWrite(msgspec.Struct, array_like=True, tag=60, gc=False, forbid_unknown_fields=True):
+    """A write that may evict only records up to a time that the leader chose."""
+
+    write: Registration | Deletion
+    last_issue_time_ms: int
+
+
+_Control = SourceStep | TargetStep | Takeover | FloorCorrection | Eviction | StrictEviction
+Command = Registration | Deletion | _Control | TimedWrite
+# These change neither rows nor ownership, so only later writes need their commit.
+HistoryCommand = Eviction | StrictEviction | FloorCorrection
+
+_decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
+
+
+class Write(msgspec.Struct, gc=False):
+    """A registration or a deletion, decoded once for readers and for the state machine."""
+
+    # The request id, the kind of write and the scope. One id used for both kinds is two requests.
+    request_key: bytes
+    keys: bytes  # Concatenated, ascending.
+    row_count: int
+    rows: DescriptorBatch | None  # None in a deletion.
+    publisher: str | None = None  # Of a deletion.
+    is_scope_unknown: bool = False  # It has passed through a peer of protocol version 4.
+    last_issue_time_ms: int | None = None  # As in TimedWrite.
+
+    @property
+    def scope(self) -> bytes:
+        """The publisher's name. It is empty for an administrator, or if it is unknown."""
+        return self.request_key[SCOPE_OFFSET:]
+
+    def is_within(self, interval: Interval | None) -> bool:
+        return (
+            interval is not None
+            and interval.start <= self.keys[:KEY_BYTES]
+            and self.keys[-KEY_BYTES:] < interval.end
+        )
+
+    def compute_digests(self) -> bytes:
+        """Digest all that the write says about each key, other than the key."""
+        if self.rows is None:
+            return compute_deletion_digest(self.publisher) * self.row_count
+        return compute_digests(self.rows)
+
+    def get_span(self) -> Interval:
+        return Interval(self.keys[:KEY_BYTES], increment_key(self.keys[-KEY_BYTES:]))
+
+
+DecodedCommand = Write | _Control
+
+
+def decode_write(write: Registration | Deletion, dimensions: int) -> Write:
+    if isinstance(write, Deletion):
+        kind = b"r" if write.cancels_registration else b"d"
+        keys, rows, publisher = write.keys, None, write.publisher
+    else:
+        rows = DescriptorBatch.decode(write.rows, dimensions)
+        kind, keys, publisher = b"r", rows.key_data, None
+    request_id, scope = write.request_id[:REQUEST_ID_BYTES], write.request_id[REQUEST_ID_BYTES:]
+    request_key = request_id + kind + (b"" if scope == ADMINISTRATOR_SCOPE else scope)
+    return Write(request_key, keys, count_keys(keys), rows, publisher, is_scope_unknown=not scope)
+
+
+def decode_command(data: bytes, dimensions: int) -> DecodedCommand:
+    try:
+        command = _decoder.decode(data)
+    except msgspec.ValidationError as error:
+        # Skipping it would fork the state. The peer exits, and keeps its data.
+        raise TopicringError(
+            f"the group's log has a command of a later release ({error}): upgrade topicring"
+        ) from error
+    if isinstance(command, TimedWrite):
+        write = decode_write(command.write, dimensions)
+        write.last_issue_time_ms = command.last_issue_time_ms
+        return write
+    if isinstance(command, (Registration, Deletion)):
+        return decode_write(command, dimensions)
+    return command
+
+
+def encode_command(command: Command) -> bytes:
+    return msgspec.msgpack.encode(command)

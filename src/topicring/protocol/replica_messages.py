@@ -1,0 +1,316 @@
+"""The calls that a coordinator makes to a replica.
+
+A request names keys, never a group: whichever replica the peer holds answers for the keys that it
+owns, and states which those are. `timeout` is the number of seconds that the replica may wait.
+"""
+
+import enum
+import math
+
+import msgspec
+
+from topicring.curve.interval import KEY_BYTES, Interval, increment_key
+from topicring.model.clocks import ClockReading
+from topicring.model.filters import Filter
+from topicring.model.query import Query
+from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.protocol.method import Method
+
+RawHit = tuple[float, bytes, bytes]  # (distance, key, payload)
+
+
+class Redirect(msgspec.Struct, array_like=True, tag=0, gc=False):
+    """This peer cannot serve the request, and wrote nothing."""
+
+    records: tuple[RangeRecord, ...]  # What it knows about the requested keys; may be nothing new.
+    leader: PeerInfo | None = None  # Set if the request needs the leader of this peer's group.
+
+
+class LeaseClaim(msgspec.Struct, array_like=True, gc=False):
+    """The reply is fresh if its read began before `deadline`. The coordinator must verify that."""
+
+    deadline: float
+    reading: ClockReading | None  # The replica's, from after the request arrived.
+
+
+class SearchRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
+    vector: bytes  # Canonical little-endian float32.
+    k: int
+    radius: float  # In the metric's distance, inclusive; infinite if unknown.
+    # Not an Interval: they usually equal the replica's own boundaries, and then need no check.
+    start: bytes
+    end: bytes
+    # The `version[:2]` of the record that the coordinator routed by.
+    generation: int
+    configuration_index: int
+    timeout: float
+    is_quorum_read: bool = False  # The replica must not use its lease.
+
+    @property
+    def interval(self) -> Interval:
+        return Interval(self.start, self.end)
+
+
+class SearchReply(msgspec.Struct, array_like=True, tag=1, gc=False):
+    interval: Interval | None  # The requested keys that `hits` is exact for; None means all.
+    hits: list[RawHit]  # Ascending.
+    records: tuple[RangeRecord, ...] = ()  # Set if the coordinator's record is outdated.
+    lease: LeaseClaim | None = None
+
+
+class SelectRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """Any number of queries, with or without options."""
+
+    interval: Interval
+    queries: list[tuple[Query, int]]  # Each has a key of `filters` in place of its own filter.
+    filters: dict[int, Filter]
+    version: tuple[int, int]  # The `version[:2]` of the record that the coordinator routed by.
+    timeout: float
+    is_quorum_read: bool = False
+
+
+class ClientSelectRequest(SelectRequest):
+    client_id: int = 0  # A hash of the client's token id or address.
+
+
+class SelectReply(msgspec.Struct, array_like=True, tag=1):
+    interval: Interval  # The requested keys that `hits` is exact for.
+    hits: list[bytes]  # For each of the first one or more queries, an encoded list of RawHit.
+    records: tuple[RangeRecord, ...] = ()  # Set if the coordinator's record is outdated.
+    lease: LeaseClaim | None = None
+
+
+class ScanRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
+    """List descriptors in key order from `interval.start`, which the replica must own."""
+
+    interval: Interval
+    limit: int
+    publisher: str | None
+    source: str | None
+    timeout: float
+    is_quorum_read: bool = False
+    needs_copies: bool = False  # A write's reply will rest on the answer, which must be on 3 disks.
+
+
+class LogPosition(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    group_id: GroupId
+    index: int
+
+
+class ScanReply(msgspec.Struct, array_like=True, tag=1, gc=False):
+    rows: bytes  # An encoded DescriptorBatch: every match with interval.start <= key < end.
+    end: bytes
+    lease: LeaseClaim | None = None
+    position: LogPosition | None = None  # Of the state that was read.
+
+
+class CountRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """Count descriptors from `interval.start`, which the replica must own."""
+
+    interval: Interval
+    publisher: str | None  # None for all.
+    timeout: float
+    is_quorum_read: bool = False
+
+
+class CountReply(msgspec.Struct, array_like=True, tag=1):
+    counts: dict[str, int]  # By publisher, of the keys below `end`.
+    end: bytes
+    lease: LeaseClaim | None = None
+
+
+class DeletionCheckRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """Ask the owner of `interval.start` which publishers had a deletion in its log."""
+
+    interval: Interval
+    since: LogPosition | None  # That of another group stands for index 0. None asks for no names.
+    timeout: float
+    is_quorum_read: bool = False
+
+
+class DeletionCheckReply(msgspec.Struct, array_like=True, tag=1):
+    end: bytes  # The group owns the requested keys below it.
+    position: LogPosition  # Of the applied state.
+    publishers: list[str] | None  # None if they are unknown.
+    source_ids: list[GroupId]  # The groups from which this one has adopted keys since.
+    lease: LeaseClaim | None = None
+
+
+class MarkerRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """Ask which of one publisher's sources may have a marker with a later issue time."""
+
+    prefix: bytes
+    digests: bytes  # Concatenated. Each completes `prefix` to the key of a marker.
+    issue_time_ms: int
+    timeout: float
+
+    @property
+    def interval(self) -> Interval:
+        key = self.prefix.ljust(KEY_BYTES, b"\0")
+        return Interval(key, increment_key(key))
+
+    @property
+    def is_quorum_read(self) -> bool:
+        """So the coordinator has no lease to verify."""
+        return True
+
+
+class MarkerReply(msgspec.Struct, array_like=True, tag=1):
+    keys: bytes  # Concatenated.
+    lease: LeaseClaim | None = None
+
+
+class Landmarks(msgspec.Struct, array_like=True, gc=False):
+    """A range's landmarks, and its state when they were computed."""
+
+    group_id: GroupId
+    generation: int
+    row_count: int
+    data: bytes  # See `index.landmarks`.
+    # A high percentile of the true radius over the estimate, for queries at the range's own rows.
+    radius_factor: float
+
+    def __post_init__(self) -> None:
+        if len(self.data) % 4:
+            raise ValueError(f"data must hold float32 values, got {len(self.data)} bytes")
+
+
+class Registration(msgspec.Struct, array_like=True, tag=0, gc=False, forbid_unknown_fields=True):
+    request_id: bytes  # A UUIDv7 and its scope: see `model.request_id`.
+    rows: bytes  # An encoded DescriptorBatch with strictly ascending keys.
+
+
+# A deletion in this name removes nothing. It only leaves deduplication records, and so cancels any
+# copy of its request that has not been applied yet.
+NO_PUBLISHER = ""
+# Nor does one in a name with this prefix, but for a WriteCondition it changes its keys.
+GUARD_PREFIX = "#"
+# A deletion in this name records that its request deleted a source: see `model.source_markers`.
+MARKER_PUBLISHER = GUARD_PREFIX + "source"
+
+
+def may_delete(publisher: str | None) -> bool:
+    return publisher is None or not (
+        publisher == NO_PUBLISHER or publisher.startswith(GUARD_PREFIX)
+    )
+
+
+class Deletion(
+    msgspec.Struct, array_like=True, tag=1, omit_defaults=True, gc=False, forbid_unknown_fields=True
+):
+    request_id: bytes
+    keys: bytes  # Concatenated, strictly ascending.
+    publisher: str | None  # None for an administrator, who may delete any descriptor.
+    cancels_registration: bool = False  # Record it as the registration with `request_id`.
+
+
+class RowOutcome(enum.IntEnum):
+    APPLIED = 0
+    ABSENT = 1
+    FORBIDDEN = 2
+    CONFLICT = 3  # The request id was used for this key with other content, or was cancelled.
+    SUPERSEDED = 4  # The row failed the WriteCondition, and this attempt omitted it. Never stored.
+
+
+# Bounds the time for which one log entry occupies a connection or the event loop.
+MAX_WRITE_BYTES = 256 << 10
+MAX_DELETED_KEYS = 1024  # Each takes several cache misses.
+
+
+class WriteRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
+    """A write for the leader. It is redirected as a whole unless the group owns every key."""
+
+    write: Registration | Deletion  # At most MAX_WRITE_BYTES of rows or keys.
+    timeout: float
+    may_relay: bool = False  # A follower passes the write to its leader instead of redirecting.
+    batching_period: float = 0.0  # The leader may wait this long for other bulk writes.
+    # By the leader's wall clock. `timeout` cannot count the time that the request spends in the
+    # network, or in the socket buffer of a paused relay or leader.
+    start_deadline: float = math.inf
+
+
+class WriteCondition(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
+    unchanged_since: LogPosition | None  # Omit the keys that a later entry may have changed.
+    is_ordered_by_issue_time: bool  # Omit the rows that would undo a request with a later id.
+    # Omit those of these concatenated keys that are absent: a later request deleted their source.
+    withdrawn_keys: bytes = b""
+
+
+class ConditionalWriteRequest(WriteRequest, gc=False):
+    condition: WriteCondition | None = None
+
+
+class WriteReply(msgspec.Struct, array_like=True, tag=1, gc=False):
+    outcomes: bytes  # One RowOutcome for each row, in key order.
+    wall_time: float = math.inf  # As in DeadlinePassed.
+
+
+class DeadlinePassed(msgspec.Struct, array_like=True, tag=2, gc=False):
+    """Nothing was written. If the coordinator is still waiting, the two wall clocks differ."""
+
+    wall_time: float
+
+
+WriteResult = WriteReply | DeadlinePassed | Redirect
+
+SEARCH: Method[SearchRequest, SearchReply | Redirect] = Method(
+    20, SearchRequest, SearchReply | Redirect, may_forward=True
+)
+# Release 0.5.0 sends it to a peer whose record still has protocol version 4.
+SELECT: Method[SelectRequest, SelectReply | Redirect] = Method(
+    36, SelectRequest, SelectReply | Redirect, may_forward=True
+)
+# Its reply has b"" for a query that must wait for a pending write.
+SELECT_OR_SKIP: Method[ClientSelectRequest, SelectReply | Redirect] = Method(
+    110, ClientSelectRequest, SelectReply | Redirect, may_forward=True
+)
+SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(
+    21, ScanRequest, ScanReply | Redirect, may_forward=True
+)
+# UnavailableError, OverloadedError, RequestExpiredError, ClockSkewError, TooLargeError and
+# InsufficientStorageError mean that this attempt wrote nothing. After any other error from the
+# handler, the outcome is unknown.
+WRITE: Method[WriteRequest, WriteResult] = Method(
+    22, WriteRequest, WriteResult, may_forward=True, ends_on_stall=True
+)
+BULK_WRITE: Method[WriteRequest, WriteResult] = Method(
+    28, WriteRequest, WriteResult, is_bulk=True, ends_on_stall=True
+)
+CONDITIONAL_WRITE: Method[WriteRequest, WriteResult] = Method(
+    100, ConditionalWriteRequest, WriteResult, may_forward=True, ends_on_stall=True
+)
+CONDITIONAL_BULK_WRITE: Method[WriteRequest, WriteResult] = Method(
+    101, ConditionalWriteRequest, WriteResult, is_bulk=True, ends_on_stall=True
+)
+# None if the peer is in no group, or its voters' clocks contradict its own.
+READ_CLOCK: Method[None, ClockReading | None] = Method(23, None, ClockReading | None)
+GET_LANDMARKS: Method[GroupId, Landmarks] = Method(24, GroupId, Landmarks, may_forward=True)
+COUNT_ROWS: Method[CountRequest, CountReply | Redirect] = Method(
+    34, CountRequest, CountReply | Redirect, may_forward=True
+)
+# From protocol version 6 on.
+CHECK_DELETIONS: Method[DeletionCheckRequest, DeletionCheckReply | Redirect] = Method(
+    104, DeletionCheckRequest, DeletionCheckReply | Redirect, may_forward=True
+)
+LIST_MARKERS: Method[MarkerRequest, MarkerReply | Redirect] = Method(
+    102, MarkerRequest, MarkerReply | Redirect, may_forward=True, ends_on_stall=True
+)
+
+
+def get_condition(request: WriteRequest) -> WriteCondition | None:
+    return request.condition if isinstance(request, ConditionalWriteRequest) else None
+
+
+def build_write_call(
+    request: WriteRequest, condition: WriteCondition | None, is_bulk: bool = False
+) -> tuple[Method[WriteRequest, WriteResult], WriteRequest]:
+    """Return the method that carries `request` with `condition`, and its argument."""
+    if condition is None:
+        return BULK_WRITE if is_bulk else WRITE, request
+    conditional = ConditionalWriteRequest(**msgspec.structs.asdict(request), condition=condition)
+    return CONDITIONAL_BULK_WRITE if is_bulk else CONDITIONAL_WRITE, conditional
+
+
+# Whether the receiver is a member of the group, and caught up with a recently confirmed leader.
+# Membership answers it, but `revoke` calls it too, and must not load that package's kernels.
+IS_CURRENT: Method[GroupId, bool] = Method(68, GroupId, bool, may_forward=True)

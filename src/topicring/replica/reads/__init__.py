@@ -1,0 +1,1 @@
+"""Fresh reads on any member of a group."""

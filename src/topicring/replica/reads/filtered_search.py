@@ -1,0 +1,241 @@
+"""Serves batches, and queries with options, without holding the event loop.
+
+A single query gets one slice of work in its handler. Anything longer runs on a frozen view of the
+table: in slices, or in a worker thread if one query alone exceeds a slice. A view's radii are not
+known when it is taken, so it first waits briefly for every pending write. If one takes longer, the
+queries are searched without it, and only those whose hits it could change wait further.
+"""
+
+import asyncio
+import functools
+import itertools
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from topicring.curve.interval import Interval
+from topicring.index.table import HITS_DECODER
+from topicring.index.view import Selection, TableView
+from topicring.model.errors import OverloadedError
+from topicring.model.query import Query
+from topicring.protocol.commands import Write
+from topicring.protocol.replica_messages import (
+    ClientSelectRequest,
+    LeaseClaim,
+    Redirect,
+    SelectReply,
+    SelectRequest,
+)
+from topicring.replica.context import ReplicaContext
+from topicring.replica.reads.freshness import (
+    Pending,
+    find_readable_interval,
+    may_change_hits,
+    read_fresh,
+)
+from topicring.replica.replica import Replica
+from topicring.runtime.tasks import cancel_tasks
+
+# In the units of `index.selection`: 0.5 to 1 ms.
+SLICE_WORK = 30_000
+# Each view holds a byte for each row, and keeps merged segments from being freed.
+MAX_VIEW_COUNT = 32
+RESERVED_VIEW_COUNT = 4  # These count as free only for a client that holds none.
+# A client gets another view while it holds under this multiple of the free ones: 23 if it is alone.
+CLIENT_SHARE_FACTOR = 4
+# The coordinator asks again for the queries that do not fit.
+MAX_REPLY_BYTES = 4 << 20
+# A refusal must precede the call's expiry, which would count against this peer and its range.
+TIMEOUT_SHARE = 0.75
+LAG_POLL_INTERVAL = 0.05
+# With a live leader, waiting this long is cheaper than searching some queries twice.
+MAX_COMMIT_WAIT = 0.15
+
+
+@dataclass(slots=True)
+class DeferredSelection:
+    reply: SelectReply  # Without hits.
+    view: TableView
+    interval: Interval
+    lease: LeaseClaim | None = None
+    # Whether a write that was pending at the view's time could change the hits of a vector.
+    is_affected: Callable[[bytes, Selection], bool] | None = None
+
+    def add_hits(self, query: Query, selection: Selection) -> None:
+        is_skipped = self.is_affected and self.is_affected(query.vector, selection)
+        self.reply.hits.append(b"" if is_skipped else selection.encoded_hits)
+
+
+@dataclass(slots=True)
+class _ClientState:
+    view_count: int = 0
+    # Only one search of each client waits for the worker thread, so that clients take turns.
+    worker_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
+_Attempted = SelectReply | Redirect | DeferredSelection
+
+
+class SelectionService:
+    def __init__(self, context: ReplicaContext) -> None:
+        self._runtime = context.runtime
+        self._range_map = context.directory.range_map
+        self._overload = context.endpoint.overload
+        self._view_count = 0
+        self._clients: dict[int, _ClientState] = {}  # Those that hold views.
+        self._slice_lock = asyncio.Lock()  # One slice for each iteration of the event loop.
+        self._worker_lock = asyncio.Lock()  # The lag is checked just before each search.
+
+    def select_hits(
+        self, replica: Replica, request: ClientSelectRequest, may_skip: bool
+    ) -> SelectReply | Redirect | Awaitable[SelectReply | Redirect]:
+        """Unless the caller `may_skip` queries, the reply ends before the first skipped one."""
+        deadline = self._runtime.get_time() + TIMEOUT_SHARE * request.timeout
+        result = read_fresh(replica, request, self._attempt_selection)
+        if isinstance(result, (SelectReply, Redirect)):
+            return result
+        if isinstance(result, DeferredSelection):
+            return self._finish_selection(request, result, deadline)
+        return self._select_after_wait(replica, request, result, deadline, may_skip)
+
+    async def _select_after_wait(
+        self,
+        replica: Replica,
+        request: ClientSelectRequest,
+        result: Awaitable[_Attempted],
+        deadline: float,
+        may_skip: bool,
+    ) -> SelectReply | Redirect:
+        waiting = asyncio.ensure_future(result)
+        try:
+            await asyncio.wait([waiting], timeout=min(MAX_COMMIT_WAIT, request.timeout / 4))
+            if not waiting.done() and (replica.machine.pending or replica.machine.unacknowledged):
+                attempt = functools.partial(self._attempt_selection, waits_for_writes=False)
+                early_result = read_fresh(replica, request, attempt)
+                reply = await self._finish_selection(request, early_result, deadline)
+                if isinstance(reply, Redirect):
+                    return reply
+                if not may_skip:
+                    reply.hits = list(itertools.takewhile(bool, reply.hits))
+                if any(reply.hits):
+                    return reply
+            return await self._finish_selection(request, waiting, deadline)
+        finally:
+            await cancel_tasks([waiting])
+            if not waiting.cancelled():
+                waiting.exception()  # Marks it as retrieved.
+
+    def _attempt_selection(
+        self,
+        replica: Replica,
+        request: SelectRequest,
+        pending: Pending,
+        waits_for_writes: bool = True,
+    ) -> _Attempted | None:
+        state = replica.state
+        readable = find_readable_interval(state, pending)
+        interval = None if readable is None else readable.intersect(request.interval)
+        if interval is None:
+            return Redirect(self._range_map.get_records(request.interval))
+        reply = SelectReply(interval, [])
+        version = state.generation, replica.log.configuration.index
+        if interval != request.interval or request.version < version:
+            reply.records = self._range_map.get_records(request.interval)
+        if len(request.queries) == 1:
+            query = _restore_query(request, 0)
+            if selection := state.table.try_search(query, interval, SLICE_WORK):
+                encoded_hits, radius = selection
+                if pending and may_change_hits(
+                    state, pending, query.vector, HITS_DECODER.decode(encoded_hits), radius
+                ):
+                    return None
+                reply.hits.append(encoded_hits)
+                return reply
+        writes = [command for command in pending if isinstance(command, Write)]
+        if writes and waits_for_writes:
+            return None
+        view = state.table.freeze_view()
+
+        def is_affected(vector: bytes, selection: Selection) -> bool:
+            view.work += sum(write.row_count for write in writes)
+            hits = HITS_DECODER.decode(selection.encoded_hits)
+            return may_change_hits(state, writes, vector, hits, selection.radius)
+
+        return DeferredSelection(reply, view, interval, is_affected=is_affected if writes else None)
+
+    async def _finish_selection(
+        self,
+        request: ClientSelectRequest,
+        result: _Attempted | Awaitable[_Attempted],
+        deadline: float,
+    ) -> SelectReply | Redirect:
+        if isinstance(result, Awaitable):
+            result = await result
+        if not isinstance(result, DeferredSelection):
+            return result
+        client_id = request.client_id
+        client = self._clients.get(client_id) or _ClientState()
+        limit = MAX_VIEW_COUNT - (RESERVED_VIEW_COUNT if client.view_count else 0)
+        if client.view_count >= CLIENT_SHARE_FACTOR * (limit - self._view_count):
+            raise OverloadedError(
+                f"{self._view_count} batches or costly queries are in progress, "
+                f"{client.view_count} of them from this client"
+            )
+        self._clients[client_id] = client
+        client.view_count += 1
+        self._view_count += 1
+        try:
+            async with asyncio.timeout(deadline - self._runtime.get_time()):
+                await self._search_view(request, result)
+        except TimeoutError:
+            if not result.reply.hits:
+                raise OverloadedError(
+                    f"a costly query did not finish in {request.timeout:.3g} s"
+                ) from None
+        finally:
+            self._view_count -= 1
+            client.view_count -= 1
+            if not client.view_count:
+                del self._clients[client_id]
+            result.view.is_cancelled = True
+        result.reply.lease = result.lease
+        return result.reply
+
+    async def _search_view(self, request: ClientSelectRequest, deferred: DeferredSelection) -> None:
+        view, interval, hits = deferred.view, deferred.interval, deferred.reply.hits
+        byte_count = 0
+        while len(hits) < len(request.queries) and byte_count < MAX_REPLY_BYTES:
+            first = len(hits)
+            if len(request.queries) == 1 or not await self._search_slice(request, deferred):
+                query = _restore_query(request, len(hits))
+                search = functools.partial(view.search, query, interval)
+                async with self._clients[request.client_id].worker_lock, self._worker_lock:
+                    await self._wait_for_spare_cpu()
+                    deferred.add_hits(query, await self._runtime.run_at_low_priority(search))
+            byte_count += sum(map(len, hits[first:]))
+
+    async def _search_slice(self, request: SelectRequest, deferred: DeferredSelection) -> bool:
+        """Answer the next queries. Return False if that stops at one which exceeds a slice."""
+        view, hits = deferred.view, deferred.reply.hits
+        async with self._slice_lock:
+            await asyncio.sleep(0)
+            await self._wait_for_spare_cpu()
+            final_work = view.work + SLICE_WORK
+            while len(hits) < len(request.queries) and view.work < final_work:
+                query = _restore_query(request, len(hits))
+                if not (selection := view.try_search(query, deferred.interval, SLICE_WORK)):
+                    return False
+                deferred.add_hits(query, selection)
+        return True
+
+    async def _wait_for_spare_cpu(self) -> None:
+        """Plain queries come first. A thread competes with them too, if the host lacks cores."""
+        while self._overload.is_lagging():
+            await asyncio.sleep(LAG_POLL_INTERVAL)
+
+
+def _restore_query(request: SelectRequest, index: int) -> Query:
+    query, filter_number = request.queries[index]
+    clauses = request.filters[filter_number]
+    return replace(query, filter=clauses) if clauses else query

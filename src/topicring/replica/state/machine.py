@@ -1,0 +1,138 @@
+"""The state machine behind a group's log: the applied state, and the commands still pending."""
+
+import sys
+from collections.abc import Callable, Iterable, Iterator, Sequence
+
+import msgspec
+
+from topicring.model.manifest import Manifest
+from topicring.protocol.commands import (
+    DecodedCommand,
+    Eviction,
+    FloorCorrection,
+    StrictEviction,
+    Takeover,
+    Write,
+    decode_command,
+)
+from topicring.protocol.raft_state import Entry
+from topicring.protocol.state_size import StateSize
+from topicring.protocol.steps import Release, SourceStep
+from topicring.replica.directory import Directory
+from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
+from topicring.replica.state.conditions import RecentChanges
+from topicring.replica.state.deletions import RecentDeletions, find_affected_names
+from topicring.replica.state.issue_times import IssueTimeIndex
+from topicring.replica.state.range_state import RangeState
+from topicring.replica.state.takeover import apply_takeover
+
+
+class RangeMachine:
+    def __init__(
+        self, manifest: Manifest, directory: Directory, on_command: Callable[[DecodedCommand], None]
+    ) -> None:
+        self.state = RangeState(manifest)
+        # Appended but unapplied, by log index. Any of them may already be acknowledged.
+        self.pending: dict[int, DecodedCommand] = {}
+        # Applied writes that may be on fewer than 3 disks, by log index. None stands for all the
+        # writes in a snapshot. Those that have since reached 3 are removed lazily.
+        self.unacknowledged: dict[int, Write | None] = {}
+        self.get_acknowledged_index: Callable[[], int] = lambda: sys.maxsize
+        # Set by a leader while it copies an interval: collects the writes that the copy may miss.
+        self.captured_writes: list[Write] | None = None
+        self.recent_changes = RecentChanges()
+        self.recent_deletions = RecentDeletions(self.state)
+        self.issue_times = IssueTimeIndex()
+        self._manifest = manifest
+        self._directory = directory
+        self._on_command = on_command
+
+    def track_entries(self, entries: Sequence[Entry]) -> None:
+        while self.pending and next(reversed(self.pending)) >= entries[0].index:
+            self.pending.popitem()
+        for entry in entries:
+            if entry.command:
+                command = decode_command(entry.command, self._manifest.dimensions)
+                self.pending[entry.index] = command
+                if isinstance(command, Release):
+                    self._directory.merge_records([command.target_record])
+
+    def apply_entry(self, entry: Entry) -> object:
+        self.recent_changes.record_entry(entry.index, self.pending.get(entry.index))
+        self.recent_deletions.record_entry(entry.index)
+        if not entry.command:
+            return None
+        command = self.pending.pop(entry.index)
+        if isinstance(command, Write):
+            self._track_write(command, entry.index)
+        if self.captured_writes is not None and isinstance(command, Write):
+            self.captured_writes.append(command)
+        names = find_affected_names(self.state, command)
+        result = apply_command(self.state, command, entry.index)
+        self.recent_deletions.record_command(entry.index, command, result, names)
+        self._on_command(command)
+        return result
+
+    def can_list_unacknowledged(self) -> bool:
+        """Return False while the installed snapshot may have a write from fewer than 3 disks."""
+        self._prune_unacknowledged()
+        return all(self.unacknowledged.values())
+
+    def list_unacknowledged(self) -> list[Write]:
+        """Return the writes after the snapshot that are applied, and may be on under 3 disks."""
+        self._prune_unacknowledged()
+        return list(filter(None, self.unacknowledged.values()))
+
+    def _prune_unacknowledged(self) -> None:
+        limit = self.get_acknowledged_index()
+        self.unacknowledged = {i: each for i, each in self.unacknowledged.items() if i > limit}
+
+    def _track_write(self, write: Write, index: int) -> None:
+        """Call before `write` is applied."""
+        self.state.last_write_index = index
+        if self.unacknowledged:
+            self._prune_unacknowledged()
+        if index > self.get_acknowledged_index():
+            # An applied deletion affects the reads that a registration of its rows would.
+            if write.rows is None and len(rows := self.state.table.get_rows(write.keys)):
+                write = msgspec.structs.replace(write, rows=rows)
+            self.unacknowledged[index] = write
+
+    def estimate_size(self) -> StateSize:
+        table, history = self.state.table.estimate_bytes(), self.state.history.estimate_bytes()
+        return StateSize(table[0] + history[0], table[1] + history[1])
+
+    def capture_snapshot(self) -> Iterator[bytes]:
+        return self.state.capture_snapshot()
+
+    def encode_state(self, state: RangeState) -> Iterator[bytes]:
+        return state.capture_snapshot()
+
+    def decode_snapshot(self, segments: Iterable[bytes]) -> RangeState:
+        return RangeState.decode_snapshot(self._manifest, segments)
+
+    def install_state(self, state: RangeState) -> None:
+        self.state = state
+        self.pending.clear()
+        self.unacknowledged = {state.last_write_index: None}
+        self.issue_times = IssueTimeIndex()
+        self.recent_changes = RecentChanges()
+        self.recent_deletions = RecentDeletions(state)
+
+
+def apply_command(state: RangeState, command: DecodedCommand, index: int) -> object:
+    if isinstance(command, Write):
+        return state.apply_write(command)
+    if isinstance(command, Eviction):
+        if state.can_evict_records(command.last_issue_time_ms):
+            is_strict = isinstance(command, StrictEviction)
+            state.history.evict_records_until(command.last_issue_time_ms, is_strict)
+        return None
+    if isinstance(command, FloorCorrection):
+        state.history.lower_floor(command.request_floor)
+        return None
+    if isinstance(command, Takeover):
+        return apply_takeover(state, command)
+    if isinstance(command, SourceStep):
+        return apply_source_step(state, command, index)
+    return apply_target_step(state, command)

@@ -1,0 +1,183 @@
+"""The replicated state of one group, and its snapshot format."""
+
+import enum
+import functools
+import itertools
+from collections.abc import Iterable, Iterator
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.curve.interval import Interval
+from topicring.index.table import DescriptorTable
+from topicring.model.keys import count_keys, decode_keys
+from topicring.model.manifest import Manifest
+from topicring.protocol.commands import Write
+from topicring.protocol.request_records import TimeSpan
+from topicring.protocol.steps import Handoff, Incoming, Outgoing, SourcePhase
+from topicring.replica.state.history import (
+    MAX_RECORD_ROWS,
+    NOT_APPLIED,
+    RequestHistory,
+    get_outcomes,
+    group_records,
+)
+
+_HISTORY_SEGMENT_BYTES = 1 << 20
+
+
+class WriteRejection(enum.Enum):
+    NOT_WRITABLE = enum.auto()
+    EXPIRED = enum.auto()
+    RECORD_FULL = enum.auto()
+
+
+class _Header(msgspec.Struct):
+    """The first snapshot segment. Deduplication records follow it, and then the table."""
+
+    interval: Interval | None
+    generation: int
+    outgoing: Outgoing | None
+    incoming: Incoming | None
+    request_floor: bytes
+    request_count: int
+    evicted_spans: tuple[TimeSpan, ...] = ()
+    written_generation: int | None = None  # Only release 0.5 sets it.
+    recovery_floor: bytes = b""  # Release 0.4 leaves it out.
+    last_write_index: int = 0
+
+
+class RangeState:
+    def __init__(self, manifest: Manifest) -> None:
+        self.manifest = manifest
+        self.interval: Interval | None = None  # The keys that this group answers reads for.
+        self.generation = 0
+        self.last_write_index = 0  # In this group's log. 0 if unknown, or if there is none.
+        self.outgoing: Outgoing | None = None
+        self.incoming: Incoming | None = None
+        self.table = DescriptorTable(manifest)
+        self.history = RequestHistory()
+
+    @property
+    def handoff(self) -> Handoff | None:
+        """The one handoff that this group takes part in."""
+        progress = self.outgoing or self.incoming
+        return progress.handoff if progress else None
+
+    @property
+    def writable_interval(self) -> Interval | None:
+        progress = self.outgoing or self.incoming
+        if progress is None or (self.outgoing and self.outgoing.phase is SourcePhase.COPYING):
+            return self.interval
+        return remove_edge(self.interval, progress.handoff.interval)
+
+    def can_evict_records(self, last_issue_time_ms: int) -> bool:
+        """Not during a handoff, which copies the records and their evicted spans separately."""
+        return self.handoff is None and self.history.has_excess_until(last_issue_time_ms)
+
+    def apply_write(self, write: Write) -> bytes | WriteRejection:
+        """Apply the rows that no earlier copy of this request applied. Return all outcomes."""
+        if not write.is_within(self.writable_interval):
+            return WriteRejection.NOT_WRITABLE
+        if self.history.is_expired(write.request_key):
+            return WriteRejection.EXPIRED
+        if write.last_issue_time_ms is not None and self.overflows_record(write):
+            return WriteRejection.RECORD_FULL
+        if (outcomes := self._find_outcomes(write)) is None:
+            return self._execute_write(write)
+        new = np.flatnonzero(outcomes == NOT_APPLIED)
+        if len(new):
+            keys = decode_keys(write.keys)[new].tobytes()
+            rows = None if write.rows is None else write.rows.take(new)
+            remainder = msgspec.structs.replace(write, keys=keys, row_count=len(new), rows=rows)
+            outcomes[new] = np.frombuffer(self._execute_write(remainder), np.uint8)
+        return outcomes.tobytes()
+
+    def find_new_keys(self, write: Write) -> bytes:
+        """Return those keys of `write` that have no record yet."""
+        if (outcomes := self._find_outcomes(write)) is None:
+            return write.keys
+        return decode_keys(write.keys)[np.flatnonzero(outcomes == NOT_APPLIED)].tobytes()
+
+    def overflows_record(self, write: Write) -> bool:
+        free_count = max(MAX_RECORD_ROWS - self.history.count_record_rows(write.request_key), 0)
+        return write.row_count > free_count and count_keys(self.find_new_keys(write)) > free_count
+
+    def _find_outcomes(self, write: Write) -> NDArray[np.uint8] | None:
+        """Return None for a new request. A recorded outcome takes precedence over a conflict."""
+        if not (records := self.history.find_records(write.request_key, write.is_scope_unknown)):
+            return None
+        digests = write.compute_digests()
+        return functools.reduce(
+            np.minimum, (get_outcomes(record, write.keys, digests) for record in records)
+        )
+
+    def _execute_write(self, write: Write) -> bytes:
+        if write.rows is None:
+            outcomes = self.table.delete(write.keys, write.publisher)
+        else:
+            self.table.upsert(write.rows)
+            outcomes = bytes(write.row_count)
+        self.history.record_outcomes(
+            write.request_key,
+            write.keys,
+            outcomes,
+            write.compute_digests(),
+            write.last_issue_time_ms,
+        )
+        return outcomes
+
+    def capture_snapshot(self) -> Iterator[bytes]:
+        records = self.history.records.copy()
+        header = _Header(
+            self.interval,
+            self.generation,
+            self.outgoing,
+            self.incoming,
+            self.history.floor,
+            len(records),
+            self.history.evicted_spans,
+            recovery_floor=self.history.recovery_floor,
+            last_write_index=self.last_write_index,
+        )
+        return itertools.chain(
+            [msgspec.msgpack.encode(header)],
+            map(msgspec.msgpack.encode, group_records(records.items(), _HISTORY_SEGMENT_BYTES)),
+            self.table.capture_segments(),
+        )
+
+    @classmethod
+    def decode_header(cls, manifest: Manifest, segments: Iterable[bytes]) -> "RangeState":
+        """Return a state with only the ownership and the handoffs of a snapshot."""
+        state = cls(manifest)
+        if (first := next(iter(segments), None)) is not None:
+            header = msgspec.msgpack.decode(first, type=_Header)
+            state.interval, state.generation = header.interval, header.generation
+            state.outgoing, state.incoming = header.outgoing, header.incoming
+        return state
+
+    @classmethod
+    def decode_snapshot(cls, manifest: Manifest, segments: Iterable[bytes]) -> "RangeState":
+        state = cls(manifest)
+        remaining = iter(segments)
+        if (first := next(remaining, None)) is None:
+            return state
+        header = msgspec.msgpack.decode(first, type=_Header)
+        state.interval, state.generation = header.interval, header.generation
+        state.last_write_index = header.last_write_index
+        state.outgoing, state.incoming = header.outgoing, header.incoming
+        state.history.raise_floor(max(header.recovery_floor, header.request_floor))
+        state.history.lower_floor(header.request_floor)
+        state.history.add_evicted_spans(header.evicted_spans)
+        while len(state.history.records) < header.request_count:
+            records = msgspec.msgpack.decode(next(remaining, b""), type=dict[bytes, bytes])
+            state.history.import_records(records)
+        state.table = DescriptorTable.from_segments(manifest, remaining)
+        return state
+
+
+def remove_edge(interval: Interval | None, edge: Interval) -> Interval | None:
+    """Return `interval` without `edge`, which lies at one of its ends or outside it."""
+    parts = interval.subtract(edge) if interval else []
+    return parts[0] if parts else None

@@ -1,0 +1,39 @@
+"""Has a group evict old deduplication records even when no later write does."""
+
+import asyncio
+import contextlib
+
+from topicring.model.errors import TopicringError
+from topicring.protocol.commands import StrictEviction
+from topicring.replica.replica import Replica
+from topicring.replica.state.history import RETENTION_MS
+from topicring.runtime.environment import Runtime
+
+_COMMIT_TIMEOUT = 10.0
+_EVICTION_INTERVAL = 0.1
+
+
+async def evict_old_records(runtime: Runtime, replica: Replica) -> None:
+    """Run on the leader. It waits out the retention, so one wrong clock evicts nothing early."""
+    while True:
+        newest_ms = min(
+            replica.state.history.newest_issue_time_ms, int(1000 * runtime.get_wall_time())
+        )
+        await asyncio.sleep(RETENTION_MS / 1000)
+        with contextlib.suppress(TopicringError):
+            last_issue_time_ms = min(newest_ms, compute_eviction_time_ms(replica))
+            while await propose_eviction(replica, last_issue_time_ms, _COMMIT_TIMEOUT):
+                await asyncio.sleep(_EVICTION_INTERVAL)
+
+
+def compute_eviction_time_ms(replica: Replica) -> int:
+    """Return the last issue time whose retention has ended, by the voters' clocks."""
+    return int(1000 * replica.log.get_voter_time()) - RETENTION_MS
+
+
+async def propose_eviction(replica: Replica, last_issue_time_ms: int, timeout: float) -> bool:
+    """Return False if there is nothing to evict."""
+    if not replica.state.can_evict_records(last_issue_time_ms):
+        return False
+    await replica.propose(StrictEviction(last_issue_time_ms), timeout)
+    return True

@@ -1,0 +1,151 @@
+"""The interface to one peer's durable state. SQLite implements it, and so does the simulator."""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+import msgspec
+
+from topicring.model.errors import TopicringError
+from topicring.model.ring import GroupId, MemberId, RingId
+from topicring.protocol.raft_state import Entry, HardState, IdOrigin, Position, SnapshotPoint
+
+
+class CorruptDataError(TopicringError):
+    """Stored data fails a checksum, or is incomplete."""
+
+
+class DiskFailedError(TopicringError):
+    """A write or an fsync failed. What the disk holds is unknown until the next `load`."""
+
+
+class Identity(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """The membership that a stored replica belongs to."""
+
+    ring_id: RingId
+    group_id: GroupId
+    member_id: MemberId
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    point: SnapshotPoint
+    # Opaque, a few MiB each at most. May be lazy: iterate once, and off the event loop.
+    segments: Iterable[bytes]
+
+
+@dataclass(frozen=True)
+class StoredReplica:
+    identity: Identity
+    hard_state: HardState
+    snapshot: Snapshot
+    entries: Sequence[Entry]  # Consecutive, from snapshot.point.index + 1.
+    # Not stored with the replica: `LocalState` describes them.
+    lost_position: Position = (0, 0)
+    min_position: Position = (0, 0)
+    id_origin: IdOrigin = IdOrigin.START
+    group_clock_offset: float | None = None
+
+
+@dataclass(frozen=True)
+class DiskSpace:
+    free_bytes: int
+    total_bytes: int
+    used_bytes: int = 0  # By this peer's files.
+    is_over_limit: bool = False  # Over the operator's limit, which the other fields respect.
+    replica_bytes: int = 0  # Of the open replica's snapshot and log.
+    checkpoint_bytes: int = 0  # Of the second snapshot, while a checkpoint is in progress.
+
+    @property
+    def margin_bytes(self) -> int:
+        """Room for the entries in flight, and for those of later deletions."""
+        return min(64 << 20, self.total_bytes // 4)
+
+
+class Spool(Protocol):
+    """A temporary file for a snapshot that is being received. It ends with the process."""
+
+    async def append(self, data: bytes) -> None: ...
+
+    def read_at(self, offset: int, byte_count: int) -> bytes:
+        """Block until the bytes are read. Any thread may call it."""
+
+    def close(self) -> None: ...
+
+
+class Disk(Protocol):
+    """Holds at most one replica. Each operation is atomic, and durable once it completes.
+
+    Operations take effect in call order, even if the caller is cancelled, except that `append`
+    does not wait for a `save_snapshot` in progress. Any write may raise `DiskFailedError`.
+    `append` and `save_snapshot` raise `CorruptDataError` once the log is found to be damaged, and
+    until `create` replaces it.
+    """
+
+    watermark_path: str | None
+    is_from_release_0_3: bool  # No later release has loaded a replica from this directory.
+
+    async def load(self) -> StoredReplica | None:
+        """Return the verified replica, or None if there is none. Raises `CorruptDataError`."""
+
+    async def create(
+        self,
+        identity: Identity,
+        hard_state: HardState,
+        snapshot: Snapshot,
+        entries: Sequence[Entry] = (),
+    ) -> None:
+        """Store a new replica, in place of any existing one."""
+
+    def append(self, hard_state: HardState, entries: Sequence[Entry]) -> asyncio.Future[None]:
+        """Store `hard_state` and `entries`, which replace all from `entries[0].index` on."""
+
+    async def save_snapshot(self, snapshot: Snapshot, *, keep_later_entries: bool) -> None:
+        """Replace the snapshot, and delete the entries that it includes, or else all entries."""
+
+    async def verify_replica(self) -> None:
+        """Raise `CorruptDataError` unless a `load` would succeed.
+
+        Like `save_snapshot`, it does not delay an `append` for its whole duration.
+        """
+
+    async def delete(self) -> None:
+        """Delete the replica, whose data is committed elsewhere."""
+
+    async def quarantine(self) -> None:
+        """Rename an untrusted replica, for inspection; `load` then returns None."""
+
+    async def save_quarantined(self, stored: StoredReplica) -> None:
+        """Add a quarantined copy. It neither delays an `append`, nor closes the log if it fails."""
+
+    async def list_quarantined(self) -> list[str]:
+        """Return the names of the quarantined copies, oldest first."""
+
+    async def load_quarantined(self, name: str) -> StoredReplica:
+        """Like `load`, but the replica stays open."""
+
+    async def delete_quarantined(self, name: str) -> None: ...
+
+    async def open_spool(self) -> Spool: ...
+
+    async def measure_space(self) -> DiskSpace:
+        """Also raises `DiskFailedError` if the replica's files are no longer at their paths.
+
+        Like `write_watermark`, it does so until a `load` if another process took the watermark.
+        """
+
+    def read_watermark(self) -> bytes | None:
+        """Return the value that survives a process restart but not a host restart."""
+
+    def write_watermark(self, watermark: bytes) -> None: ...
+
+    async def read_value(self, name: str) -> bytes | None:
+        """Return a small value that outlives replicas; None if it is absent or corrupt."""
+
+    async def write_value(self, name: str, value: bytes) -> None: ...
+
+    async def probe_space(self, byte_count: int) -> None:
+        """Write and sync `byte_count` bytes. They occupy no space afterwards, even if it fails."""
+
+    async def close(self) -> None: ...

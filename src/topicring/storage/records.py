@@ -1,0 +1,49 @@
+"""The envelope of every stored record: a checksum, a format version and the payload.
+
+The envelope is the same in every format version, so damage can be told from a newer format.
+"""
+
+import struct
+
+import xxhash
+
+from topicring.model.errors import TopicringError
+from topicring.storage.disk import CorruptDataError
+
+# Every earlier version decodes as this one does, with defaults for the fields that it lacks.
+FORMAT_VERSION = 4
+# Only the directory's `format` value has a later one, so that 0.5.0 reads the snapshot transfers of
+# this release.
+RECORD_VERSION = 2
+
+_ENVELOPE = struct.Struct("<QH")
+
+
+class UnsupportedFormatError(TopicringError):
+    """The data is intact, but a newer release wrote it. It must not be quarantined."""
+
+
+def encode_record(label: str, payload: bytes, version: int | None = None) -> bytes:
+    """`label` names the record's position. It is checksummed, so a misplaced record is invalid."""
+    version = version or RECORD_VERSION
+    return _ENVELOPE.pack(_compute_checksum(label, version, payload), version) + payload
+
+
+def decode_record(label: str, record: object) -> memoryview:
+    if not isinstance(record, bytes) or len(record) < _ENVELOPE.size:
+        raise CorruptDataError(f"the record '{label}' is incomplete")
+    checksum, version = _ENVELOPE.unpack_from(record)
+    payload = memoryview(record)[_ENVELOPE.size :]
+    if checksum != _compute_checksum(label, version, payload):
+        raise CorruptDataError(f"the record '{label}' fails its checksum")
+    if version > FORMAT_VERSION:
+        raise UnsupportedFormatError(
+            f"the stored data has format version {version}, but this release reads versions "
+            f"up to {FORMAT_VERSION}: upgrade topicring"
+        )
+    return payload
+
+
+def _compute_checksum(label: str, version: int, payload: bytes | memoryview) -> int:
+    seed = xxhash.xxh3_64_intdigest(label.encode(), seed=version)
+    return xxhash.xxh3_64_intdigest(payload, seed=seed)

@@ -1,0 +1,1 @@
+"""A model of a ring, for the tests of the balancer."""

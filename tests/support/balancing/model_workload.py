@@ -1,0 +1,153 @@
+"""Rows and traffic for the ring model: a sample of real keys, each standing for many rows."""
+
+import functools
+import math
+from bisect import bisect_left
+from types import SimpleNamespace
+
+import numpy as np
+
+from tests.support.batches import encode_vectors
+from topicring.bench import workload
+from topicring.curve.grid import Grid
+from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
+from topicring.model.grid import build_grid
+
+SURGE_SAMPLE_COUNT = 2000
+SURGE_TOPIC = -1  # It lies in an otherwise empty orthant.
+# A query visits about 6.5 ranges out of 100, and 9 out of 200.
+FAN_OUT_FACTOR = 0.65
+# Every query on the hot topic visits each range with at least this share of the topic.
+MIN_VISITED_SHARE = 0.05
+
+
+def sample_vectors(profile, sample_count, rng):
+    if profile == "uniform":
+        topics = rng.integers(0, 2000, sample_count)
+        vectors = rng.random((sample_count, workload.DIMENSIONS))
+    else:
+        model = workload.build_topic_model(profile)
+        topics = rng.choice(len(model.weights), sample_count, p=model.weights)
+        vectors = rng.normal(model.centers[topics], model.scales[topics])
+    return vectors, topics
+
+
+@functools.cache
+def sample_keys(profile, sample_count, seed, manifest=None):
+    """Return ascending keys and their topics."""
+    rng = np.random.default_rng(seed)
+    vectors, topics = sample_vectors(profile, sample_count, rng)
+    surge = rng.normal(0.95, 0.01, (SURGE_SAMPLE_COUNT, workload.DIMENSIONS))
+    vectors = np.vstack([vectors, surge])
+    if profile == "sphere":
+        vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
+    grid = Grid(workload.DIMENSIONS, workload.get_bounds(profile))
+    indices = encode_vectors(build_grid(manifest) if manifest else grid, vectors.astype(np.float32))
+    keys = [index.tobytes() + rng.bytes(DIGEST_BYTES) for index in indices]
+    order = sorted(range(len(keys)), key=keys.__getitem__)
+    topics = np.append(topics, [SURGE_TOPIC] * SURGE_SAMPLE_COUNT)
+    return [keys[index] for index in order], topics[order]
+
+
+class ModelWorkload:
+    """Also serves as the table from which `find_edge` takes boundaries."""
+
+    def __init__(self, profile="topics", sample_count=20_000, seed=0, manifest=None):
+        self._keys, self._topics = sample_keys(profile, sample_count, seed, manifest)
+        self._rng = np.random.default_rng(seed)
+        self._is_surge = self._topics == SURGE_TOPIC
+        self._topic_shares = {}
+        self._arrival_times = np.full(len(self._keys), math.inf)
+        self._weights = np.zeros(len(self._keys))
+        self._last_arrival_time = self._load_end_time = 0.0
+        self.query_rate = self.write_rate = self.surge_rate = 0.0
+        self.hot_topic = None  # Receives 30% of the queries.
+        self.advance_to(0.0)
+
+    def start_load(self, now, row_count, rows_per_second, is_sorted=False):
+        """Schedule a bulk load, and return its duration."""
+        indices = self._rng.permutation(np.flatnonzero(~self._is_surge))
+        if is_sorted:
+            indices = indices[np.argsort(self._topics[indices], kind="stable")]
+        self._schedule_rows(indices, now, row_count, rows_per_second)
+        self._load_end_time = now + row_count / rows_per_second
+        return row_count / rows_per_second
+
+    def start_surge(self, now, duration, writes_per_second):
+        self.surge_rate = writes_per_second
+        indices = self._rng.permutation(np.flatnonzero(self._is_surge))
+        self._schedule_rows(indices, now, duration * writes_per_second, writes_per_second)
+
+    def postpone_load(self, now, delay):
+        """Delay the rows of a bulk load that have not arrived by `now`."""
+        if self.is_loading(now):
+            self._arrival_times[~self._is_surge & (self._arrival_times > now)] += delay
+            self._load_end_time += delay
+            self._last_arrival_time = max(self._last_arrival_time, self._load_end_time)
+
+    def is_loading(self, now):
+        return now < self._load_end_time
+
+    def advance_to(self, now):
+        if now < self._last_arrival_time + 1:
+            weights = np.where(self._arrival_times <= now, self._weights, 0.0)
+            self._rows_below = np.append(0, np.cumsum(weights).round().astype(int))
+
+    def count_rows(self, interval):
+        if interval is None:  # Of a new group, before it has adopted its keys.
+            return 0
+        samples = self._find_samples(interval)
+        return int(self._rows_below[samples.stop] - self._rows_below[samples.start])
+
+    def sample_rows(self, interval, count):
+        """The model's rows all have one size."""
+        return SimpleNamespace(offsets=np.arange(count + 1), dimensions=16)
+
+    def get_key_at_rank(self, interval, rank):
+        row = self._rows_below[self._find_samples(interval).start] + rank
+        index = np.searchsorted(self._rows_below, row, side="right") - 1
+        # The rows of one sample have consecutive keys.
+        offset = int(row - self._rows_below[index])
+        return (int.from_bytes(self._keys[index]) + offset).to_bytes(KEY_BYTES)
+
+    def get_written_keys(self):
+        indices = np.flatnonzero(self._is_surge) if self.surge_rate else ()
+        return [self._keys[index] for index in indices]
+
+    def compute_query_rate(self, interval, range_count):
+        if not self.query_rate:
+            return 0.0
+        rate = self.query_rate * self._compute_row_share(interval)
+        rate *= max(1.0, FAN_OUT_FACTOR * math.sqrt(range_count))
+        if self.hot_topic is None:
+            return rate
+        is_visited = self._compute_topic_share(interval, self.hot_topic) >= MIN_VISITED_SHARE
+        return 0.7 * rate + 0.3 * self.query_rate * is_visited
+
+    def compute_write_rate(self, interval):
+        if not (self.write_rate or self.surge_rate):
+            return 0.0
+        surge_share = self._compute_topic_share(interval, SURGE_TOPIC)
+        return self.write_rate * self._compute_row_share(interval) + self.surge_rate * surge_share
+
+    def sample_event_count(self, mean):
+        return int(self._rng.poisson(mean)) if mean else 0
+
+    def _schedule_rows(self, indices, now, row_count, rows_per_second):
+        end_time = now + row_count / rows_per_second
+        self._arrival_times[indices] = np.linspace(now, end_time, len(indices))
+        self._weights[indices] = row_count / len(indices)
+        self._last_arrival_time = max(self._last_arrival_time, end_time)
+
+    def _compute_topic_share(self, interval, topic):
+        if (interval, topic) not in self._topic_shares:
+            is_topic = self._topics == topic
+            count = int(is_topic[self._find_samples(interval)].sum())
+            self._topic_shares[interval, topic] = count / max(1, int(is_topic.sum()))
+        return self._topic_shares[interval, topic]
+
+    def _compute_row_share(self, interval):
+        return self.count_rows(interval) / max(1, int(self._rows_below[-1]))
+
+    def _find_samples(self, interval):
+        return slice(bisect_left(self._keys, interval.start), bisect_left(self._keys, interval.end))

@@ -1,0 +1,1 @@
+"""Real peers under faults, and the history checker. tests/faults/README.md describes them."""

@@ -1,0 +1,1 @@
+"""Groups of Raft members on fake networks, and their checkers."""

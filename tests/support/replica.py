@@ -1,0 +1,72 @@
+import itertools
+
+import numpy as np
+
+from topicring.curve.interval import KEY_SPACE
+from topicring.model.batch import build_batch
+from topicring.model.keys import sort_unique_keys
+from topicring.model.manifest import Manifest
+from topicring.protocol.commands import encode_command
+from topicring.protocol.raft_state import Entry
+from topicring.protocol.replica_messages import Deletion, Registration
+from topicring.replica.state.machine import RangeMachine
+
+MANIFEST = Manifest(exchange_id="test", dimensions=4, bounds=(0, 1))
+
+
+class RecordingDirectory:
+    def __init__(self):
+        self.records = []
+
+    def merge_records(self, records):
+        self.records += records
+
+
+class Group:
+    """A state machine that is fed commands directly, without a log."""
+
+    def __init__(self, interval=KEY_SPACE, generation=1):
+        self.directory = RecordingDirectory()
+        self.machine = RangeMachine(MANIFEST, self.directory, lambda _: None)
+        self.state.interval, self.state.generation = interval, generation
+        self._indices = itertools.count(2)
+
+    @property
+    def state(self):
+        return self.machine.state
+
+    def append_command(self, command):
+        entry = Entry(next(self._indices), 1, encode_command(command))
+        self.machine.track_entries([entry])
+        return entry
+
+    def apply_command(self, command):
+        return self.machine.apply_entry(self.append_command(command))
+
+    def reload_snapshot(self):
+        self.machine.install_state(self.machine.decode_snapshot(self.machine.capture_snapshot()))
+
+    def list_keys(self, interval=KEY_SPACE):
+        return list_keys(self.state.table.scan(interval, 100_000))
+
+
+def generate_rows(count, seed=0, publisher="alice"):
+    vectors = np.random.default_rng(seed).random((count, MANIFEST.dimensions), np.float32)
+    rows = build_batch(MANIFEST, publisher, vectors, [f"source-{i}" for i in range(count)])
+    return rows.take(sort_unique_keys(rows.keys)[0])
+
+
+def list_keys(rows):
+    return [rows.get_key(index) for index in range(len(rows))]
+
+
+def build_request_id(issue_time_ms):
+    return issue_time_ms.to_bytes(6) + bytes(10)
+
+
+def build_registration(issue_time_ms, rows):
+    return Registration(build_request_id(issue_time_ms), rows.encode())
+
+
+def build_deletion(issue_time_ms, rows, publisher="alice"):
+    return Deletion(build_request_id(issue_time_ms), rows.keys.tobytes(), publisher)

@@ -1,0 +1,1 @@
+"""The simulator. tests/simulation/README.md describes it."""

@@ -1,0 +1,69 @@
+"""The state that an exchange must reach by itself once the faults stop."""
+
+import collections
+
+from tests.support.simulation.history import ViolationError
+from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START
+from topicring.model.ring import VOTER_COUNT
+
+
+def find_unconverged_reason(peers):
+    """Return why `peers`, by name, have not converged, or None. Raises if replicas diverge."""
+    groups = collections.defaultdict(list)
+    for name, peer in peers.items():
+        reason = "not running" if peer is None else peer.get_status().unready_reason
+        if reason is not None:
+            return f"peer {name} is not ready: {reason}"
+        if peer.endpoint.overload.shed_level:
+            return f"peer {name} still sheds load"
+        replica = peer.membership.replica
+        groups[replica.log.identity.group_id].append(replica)
+    for group_id, replicas in groups.items():
+        if reason := _find_group_reason(replicas, peers):
+            return f"group {group_id:x} {reason}"
+    intervals = sorted(replicas[0].state.interval for replicas in groups.values())
+    starts = [interval.start for interval in intervals]
+    ends = [interval.end for interval in intervals]
+    if [*starts, KEY_SPACE_END] != [KEY_SPACE_START, *ends]:
+        return f"the ranges do not tile the key space: {intervals}"
+    for group_id, replicas in groups.items():
+        states = [replica.state for replica in replicas]
+        if len({state.table.compute_checksum(state.interval) for state in states}) > 1:
+            raise ViolationError(f"replicas of group {group_id:x} hold different rows at one index")
+    versions = {
+        group_id: (replicas[0].state.generation, replicas[0].log.configuration.index)
+        for group_id, replicas in groups.items()
+    }
+    for name, peer in peers.items():
+        records = peer.gossip.range_map.get_records()
+        if any(record.version[:2] != versions.get(record.group_id) for record in records):
+            return f"peer {name} has an outdated range map"
+    return None
+
+
+def _find_group_reason(replicas, peers):
+    expected_voter_count = min(VOTER_COUNT, len(peers))
+    log, state = replicas[0].log, replicas[0].state
+    indices = [replica.log.applied_index for replica in replicas]
+    if any(replica.log.last_index != min(indices) for replica in replicas):
+        return f"has unapplied entries: applied indices are {indices}"
+    if state.outgoing is not None or state.incoming is not None:
+        return f"has a handoff pending: outgoing={state.outgoing}, incoming={state.incoming}"
+    if state.interval is None:
+        return "owns no keys"
+    # A dead member may remain as absent, and so in no range record; a live one must not.
+    members = [member for member in log.configuration.members if not member.is_absent]
+    live_ids = {replica.log.identity.member_id for replica in replicas}
+    if expected_voter_count < VOTER_COUNT:
+        # A dead voter is removed only for a replacement, and so small an exchange has none.
+        members = [member for member in members if member.peer.name in peers or not member.is_voter]
+    if {member.id for member in members} != live_ids:
+        names = [member.peer.name for member in members]
+        return f"has {len(replicas)} replicas that differ from its members {names}"
+    for member in members:
+        if member.peer != peers[member.peer.name].endpoint.local:
+            return f"lists {member.peer.name} at the outdated address {member.peer.address}"
+    voter_count = sum(member.is_voter for member in members)
+    if voter_count != expected_voter_count:
+        return f"has {voter_count} live voters, expected {expected_voter_count}"
+    return None

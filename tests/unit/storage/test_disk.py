@@ -1,0 +1,189 @@
+import asyncio
+import errno
+import os
+import random
+import threading
+from unittest import mock
+
+import pytest
+
+from tests.support.storage import (
+    IDENTITY,
+    build_entries,
+    build_snapshot,
+    create_replica,
+    open_disk,
+    read_state,
+)
+from topicring.protocol.raft_state import Entry, HardState
+from topicring.storage import records
+from topicring.storage.disk import DiskFailedError, Identity
+from topicring.storage.records import UnsupportedFormatError
+from topicring.storage.sqlite_disk import DirectoryLockedError, SqliteDisk
+
+
+@pytest.fixture
+async def disk(tmp_path):
+    async with open_disk(tmp_path) as disk:
+        yield disk
+
+
+async def test_random_operations_match_a_model(disk):
+    rng = random.Random(1)
+    hard_state, snapshot, log = await create_replica(disk)
+    for term in range(2, 120):
+        first = snapshot.point.index + 1
+        draw = rng.random()
+        if draw < 0.7:
+            start = rng.choice([first + len(log), rng.randint(first, first + len(log))])
+            entries = build_entries(start, start + rng.choice([0, 1, 3, 300]), term)
+            hard_state = HardState(term, rng.choice([None, 5]), rng.random() < 0.5)
+            await disk.append(hard_state, entries)
+            log = log[: start - first] + entries if entries else log
+        elif draw < 0.9 and log:
+            last = rng.choice([rng.choice(log), log[-1]])
+            snapshot, log = build_snapshot(last.index, last.term), log[last.index + 1 - first :]
+            await disk.save_snapshot(snapshot, keep_later_entries=True)
+        else:
+            snapshot, log = build_snapshot(first + rng.randrange(len(log) + 5), term), []
+            await disk.save_snapshot(snapshot, keep_later_entries=False)
+        if rng.random() < 0.3:
+            assert await read_state(disk) == (hard_state, snapshot, log)
+
+
+async def test_create_replaces_and_delete_removes(disk, tmp_path):
+    assert await disk.load() is None
+    await create_replica(disk)
+    await disk.create(Identity(1, 8, 9), HardState(), build_snapshot(0, 0, []))
+    assert (await disk.load()).identity == Identity(1, 8, 9)
+    assert await read_state(disk) == (HardState(), build_snapshot(0, 0, []), [])
+    await disk.delete()
+    assert await disk.load() is None
+    assert list(tmp_path.glob("data/replica*")) == []
+
+
+async def test_append_overtakes_a_snapshot_but_load_does_not(disk):
+    await create_replica(disk)
+    may_finish = threading.Event()
+
+    def generate_segments():
+        may_finish.wait()
+        yield b"late"
+
+    snapshot = build_snapshot(10, segments=generate_segments())
+    saving = asyncio.create_task(disk.save_snapshot(snapshot, keep_later_entries=True))
+    await asyncio.sleep(0)
+    await disk.append(HardState(2), build_entries(12, 14))
+    assert not saving.done()
+    saving.cancel()
+    asyncio.get_running_loop().call_later(0.05, may_finish.set)
+    expected = HardState(2), build_snapshot(10, segments=[b"late"]), build_entries(11, 14)
+    assert await read_state(disk) == expected
+
+
+async def test_cancelled_appends_take_effect_in_call_order(disk):
+    await create_replica(disk)
+    tasks = [disk.append(HardState(1), [e]) for e in build_entries(12, 20)]
+    await asyncio.sleep(0)
+    for task in tasks:
+        task.cancel()
+    assert (await disk.load()).entries == build_entries(2, 20)
+
+
+async def test_append_with_a_gap_is_refused(disk):
+    expected = await create_replica(disk)
+    with pytest.raises(ValueError, match="consecutive"):
+        await disk.append(HardState(2), build_entries(13, 14))
+    assert await read_state(disk) == expected
+
+
+async def test_truncation_releases_space(disk, tmp_path):
+    await disk.create(IDENTITY, HardState(1), build_snapshot(1))
+    await disk.append(HardState(1), build_entries(2, 14, size=1 << 20))
+    await disk.save_snapshot(build_snapshot(13), keep_later_entries=True)
+    assert sum(path.stat().st_size for path in tmp_path.glob("data/*/*")) < 3 << 20
+    assert len(list(tmp_path.glob("data/*/snapshot*"))) == 1
+
+
+async def test_quarantine_deletes_no_copy(disk, tmp_path):
+    for _ in range(4):
+        await create_replica(disk)
+        await disk.quarantine()
+        assert await disk.load() is None
+    names = sorted(path.parent.name for path in tmp_path.glob("data/*/log.sqlite"))
+    assert names == [f"quarantine-{number + 1}" for number in range(4)]
+
+
+async def test_saved_copy_is_quarantined_beside_the_open_replica(disk, tmp_path):
+    await create_replica(disk)
+    (tmp_path / "data/quarantine-1.tmp").mkdir()  # From a crash during an earlier save.
+    stored = await disk.load()
+    await disk.save_quarantined(stored)
+    [name] = await disk.list_quarantined()
+    saved, expected = await disk.load_quarantined(name), await disk.load()
+    assert (saved.identity, saved.entries) == (expected.identity, expected.entries)
+    assert list(saved.snapshot.segments) == list(expected.snapshot.segments)
+
+
+async def test_values_and_watermark_persist_and_read_as_absent_if_damaged(tmp_path):
+    async with open_disk(tmp_path) as disk:
+        assert (await disk.read_value("a/b"), disk.read_watermark()) == (None, None)
+        await disk.write_value("a/b", b"value")
+        disk.write_watermark(b"a longer watermark")
+        disk.write_watermark(b"short")
+    with pytest.raises(DiskFailedError):
+        disk.write_watermark(b"after close")
+    async with open_disk(tmp_path) as disk:
+        assert (await disk.read_value("a/b"), disk.read_watermark()) == (b"value", b"short")
+        for path in [tmp_path / "watermark", *tmp_path.glob("data/a*")]:
+            path.write_bytes(path.read_bytes()[:13])
+        assert (await disk.read_value("a/b"), disk.read_watermark()) == (None, None)
+
+
+async def test_data_directory_is_locked(disk, tmp_path):
+    with pytest.raises(DirectoryLockedError, match="in use"):
+        SqliteDisk(tmp_path / "data", tmp_path / "other")
+
+
+async def test_newer_format_is_refused_and_not_called_corrupt(tmp_path, monkeypatch):
+    next_version = records.FORMAT_VERSION + 1
+    with monkeypatch.context() as patch:
+        patch.setattr(records, "RECORD_VERSION", next_version)
+        patch.setattr("topicring.storage.sqlite_disk.FORMAT_VERSION", next_version)
+        patch.setattr(records, "FORMAT_VERSION", next_version)
+        async with open_disk(tmp_path) as disk:
+            await create_replica(disk)
+    with pytest.raises(UnsupportedFormatError, match=f"version {next_version}"):
+        SqliteDisk(tmp_path / "data", tmp_path / "watermark")
+    (tmp_path / "data/format.value").unlink()
+    async with open_disk(tmp_path) as disk:
+        with pytest.raises(UnsupportedFormatError, match=f"version {next_version}"):
+            await disk.load()
+
+
+async def test_large_entries_are_stored_compressed(disk, tmp_path):
+    hard_state, snapshot, log = await create_replica(disk)
+    entries = [Entry(12, 1, b"row" * 1_000_000), *build_entries(13, 15, size=5_000)]
+    await disk.append(hard_state, entries)
+    assert await read_state(disk) == (hard_state, snapshot, log + entries)
+    assert sum(path.stat().st_size for path in tmp_path.rglob("log.sqlite*")) < 300_000
+
+
+async def test_snapshot_is_saved_while_no_thread_can_start(tmp_path):
+    disk = SqliteDisk(tmp_path / "data", tmp_path / "watermark")
+    hard_state, _, entries = await create_replica(disk)
+    with mock.patch("threading.Thread.start", side_effect=RuntimeError("can't start new thread")):
+        async with asyncio.timeout(30):
+            await disk.save_snapshot(build_snapshot(5), keep_later_entries=True)
+    assert await read_state(disk) == (hard_state, build_snapshot(5), entries[4:])
+    await disk.close()
+
+
+@pytest.mark.parametrize("code", [errno.ENOSPC, errno.EDQUOT, errno.EIO])
+async def test_failed_load_reports_the_cause(disk, monkeypatch, code):
+    def fail_sync(directory):
+        raise OSError(code, os.strerror(code))
+
+    monkeypatch.setattr("topicring.runtime.files.sync_directory", fail_sync)
+    with pytest.raises(DiskFailedError, match=os.strerror(code)):
+        await disk.load()

@@ -1,0 +1,19 @@
+import errno
+
+import pytest
+
+from topicring.protocol.raft_state import Configuration, SnapshotPoint
+from topicring.storage.disk import DiskFailedError, Snapshot
+from topicring.storage.file_descriptors import retry_without_descriptors
+from topicring.storage.snapshot_file import write_snapshot
+
+
+def test_write_is_not_repeated_with_partly_consumed_segments(tmp_path):
+    def generate_segments():
+        yield b"first"
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    snapshot = Snapshot(SnapshotPoint(1, 1, Configuration(1, ())), generate_segments())
+    with pytest.raises(DiskFailedError):
+        retry_without_descriptors(lambda: write_snapshot(tmp_path, 1, snapshot))
+    assert not list(tmp_path.iterdir())
