@@ -18,7 +18,7 @@ from topicring.storage.sqlite_disk import SqliteDisk
 ROW_COUNT = 125_000
 
 
-def build_segments():
+def build_chunks():
     vectors = generate_vectors("topics", ROW_COUNT, 1)
     sources = [format_source(index) for index in range(ROW_COUNT)]
     batch = build_batch(Manifest(exchange_id="bench"), "publisher", vectors, sources, None)
@@ -44,11 +44,11 @@ async def run_benchmark(directory):
         command = random.randbytes(size)
         appends = (disk.append(HardState(1), [Entry(index, 1, command)]) for index in indices)
         await measure_operations(f"append of {size} bytes", appends)
-    snapshot = Snapshot(SnapshotPoint(1030, 1, configuration), build_segments())
+    snapshot = Snapshot(SnapshotPoint(1030, 1, configuration), build_chunks())
     await measure_operations("snapshot", [disk.save_snapshot(snapshot, keep_later_entries=True)])
     await disk.close()
     stored_bytes = sum(path.stat().st_size for path in directory.glob("data/*/*"))
-    raw_bytes = sum(map(len, snapshot.segments))
+    raw_bytes = sum(map(len, snapshot.chunks))
     print(f"bytes per row: {raw_bytes / ROW_COUNT:.0f} raw, {stored_bytes / ROW_COUNT:.0f} stored")
 
 

@@ -132,7 +132,7 @@ class Exchange:
         self.cleanup.callback(process.kill)
         return process
 
-    def found_ring(self, peer_count):
+    def bootstrap_ring(self, peer_count):
         for host in range(1, peer_count + 1):
             self.add_peer(host)
         self.run_command("bootstrap", *(f"10.0.0.{host}:7401" for host in (1, 2, 3)))
@@ -208,7 +208,7 @@ def wait_until(condition, timeout=90):
 
 
 def run_hanging_disks(exchange):
-    exchange.found_ring(5)
+    exchange.bootstrap_ring(5)
     leader, healthy, _, *faulty = exchange.get_voters()
     with exchange.measure_writes(leader, 30):
         for host in faulty:
@@ -231,7 +231,7 @@ def run_hanging_disks(exchange):
 
 
 def run_failing_dials(exchange):
-    exchange.found_ring(6)
+    exchange.bootstrap_ring(6)
     exchange.stop_peer(1)  # Its successor has served no snapshot, and so has no bulk links.
     exchange.start_peer(1)
     time.sleep(8)
@@ -243,7 +243,7 @@ def run_failing_dials(exchange):
 
 
 def run_dropped_idle_link(exchange):
-    exchange.found_ring(6)
+    exchange.bootstrap_ring(6)
     leader, other, *_ = exchange.get_voters()
     exchange.run_on_host(
         leader,
@@ -260,7 +260,7 @@ def run_dropped_idle_link(exchange):
 
 
 def run_closed_port(exchange):
-    exchange.found_ring(11)
+    exchange.bootstrap_ring(11)
     wait_until(lambda: len(exchange.connect(1).get_ring().ranges) == 2)
     time.sleep(8)
     voters = exchange.get_voters()
@@ -287,7 +287,7 @@ def run_closed_port(exchange):
 
 
 def run_thin_uplink(exchange, is_entry_peer=True):
-    exchange.found_ring(5)
+    exchange.bootstrap_ring(5)
     leader, other, *_ = exchange.get_voters()
     exchange.run_on_host(
         leader, "tc qdisc add dev eth0 root tbf rate 10mbit burst 32k latency 50ms"
@@ -310,7 +310,7 @@ def run_thin_uplink_other_entry(exchange):
 
 
 def run_cut_during_handoff(exchange):
-    exchange.found_ring(11)
+    exchange.bootstrap_ring(11)
     wait_until(lambda: len(exchange.connect(1).get_ring().ranges) == 2)
     time.sleep(5)
     trigger = exchange.directory / "trigger"
@@ -323,7 +323,7 @@ def run_cut_during_handoff(exchange):
 
 
 def run_second_process(exchange):
-    exchange.found_ring(6)
+    exchange.bootstrap_ring(6)
     leader, follower, *_ = exchange.get_voters()
     exchange.add_host(99)
     with exchange.measure_writes(leader, 30):
@@ -335,7 +335,7 @@ def run_second_process(exchange):
 def run_staggered_crash(exchange):
     """One of 3 hosts loses its 2 voters, and its learner a second later."""
     exchange.label_host = lambda host: f"h{host % 3}"
-    exchange.found_ring(9)
+    exchange.bootstrap_ring(9)
     leader, *followers = exchange.get_voters()
     label = statistics.mode(host % 3 for host in followers if host % 3 != leader % 3)
     crashed = [host for host in exchange.processes if host % 3 == label]
@@ -348,7 +348,7 @@ def run_staggered_crash(exchange):
 
 def run_mtu_black_hole(exchange):
     exchange.mtu = JUMBO_MTU
-    exchange.found_ring(9)
+    exchange.bootstrap_ring(9)
     exchange.register_batch(1, 20_000)
     exchange.add_host(10)
     exchange.add_rule(10, "input 'meta length > 4000 drop'")
@@ -361,7 +361,7 @@ def run_mtu_black_hole(exchange):
 
 def run_mtu_leader(exchange, voter_index=0, max_packet_bytes=4000):
     exchange.mtu = JUMBO_MTU
-    exchange.found_ring(6)
+    exchange.bootstrap_ring(6)
     voters = exchange.get_voters()
     with exchange.measure_writes(voters[-1], 25):
         for chain in ("input", "output"):
@@ -381,7 +381,7 @@ def run_mtu_leader_without_handshakes(exchange):
 
 def run_doctor(exchange):
     exchange.mtu = JUMBO_MTU
-    exchange.found_ring(6)
+    exchange.bootstrap_ring(6)
     exchange.run_on_host(4, "tc qdisc add dev eth0 root tbf rate 5mbit burst 32k latency 50ms")
     exchange.add_rule(5, "input 'tcp dport 7401 tcp flags & (syn | ack) == syn drop'")
     exchange.add_rule(6, "input 'meta length > 4000 drop'")
@@ -391,7 +391,7 @@ def run_doctor(exchange):
 
 
 def run_throttled_leader(exchange):
-    exchange.found_ring(6)
+    exchange.bootstrap_ring(6)
     leader, other, *_ = exchange.get_voters()
     cgroup = Path(f"/sys/fs/cgroup/cpu/topicring-{os.getpid()}")
     cgroup.mkdir()

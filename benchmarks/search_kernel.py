@@ -169,16 +169,16 @@ def time_operations(range_rows):
     freed_bytes = resident_bytes - psutil.Process().memory_info().rss
     click.echo(f"resident memory: {freed_bytes / range_rows:.0f} bytes a row")
 
-    segments = list(table.capture_segments())
+    segments = list(table.capture_chunks())
     for name, *call in (
         ("compute_checksum", table.compute_checksum, KEY_SPACE),
         ("count_outside_bounds", table.count_outside_bounds, KEY_SPACE),
         ("get_key_at_rank", table.get_key_at_rank, KEY_SPACE, range_rows // 2),
         ("scan of 10,000 rows", table.scan, KEY_SPACE, 10_000),
         ("scan for one source", table.scan, KEY_SPACE, 10, None, format_source(7)),
-        ("capture_segments", table.capture_segments),
-        ("export of a capture", list, table.capture_segments()),
-        ("from_segments", DescriptorTable.from_segments, manifest, segments),
+        ("capture_chunks", table.capture_chunks),
+        ("export of a capture", list, table.capture_chunks()),
+        ("from_chunks", DescriptorTable.from_chunks, manifest, segments),
     ):
         click.echo(f"{name}: {time_call(*call) / 1e3:.2f} ms")
     time_single_writes(manifest, table)

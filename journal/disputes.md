@@ -7,7 +7,7 @@ new owner. Answers stayed complete and `status` stayed green. A grant makes that
 
 Rival recoveries had a second mechanism: the peers compared the sides' writes and settled by themselves. Each fix of that comparison produced a bug
 ([8.67](bugs/bug-8.67-settlement-drops-writes-before-recover.md), [8.199](bugs/bug-8.199-rival-handoff-interval.md), [8.202](bugs/bug-8.202-keep-restores-other-copy.md), [8.213](bugs/bug-8.213-rival-group-quarantines-itself.md),
-[8.216](bugs/bug-8.216-settlement-leaves-two-voters.md)). Now both cases stop the keys until an operator chooses. The rules are in the [membership README](../src/topicring/membership/README.md#disputes).
+[8.216](bugs/bug-8.216-settlement-leaves-two-voters.md)). Now both cases stop the keys until an operator chooses. The rules are in the [membership README](../src/topicring/fencing/README.md#disputes).
 
 ## How a dispute travels
 

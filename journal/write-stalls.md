@@ -55,7 +55,7 @@ first seconds, a peer may have no link into the group but the slow one, so that 
 
 A script gave 1 or 2 of 5 voters 0.2% of a core, at 3 writes a second, and killed the leader 20 s later. Such a follower keeps up, so
 it has no verdict and campaigns as early as any other. In 4 of 20 runs writes stalled for 20 to 25 s or more, the end of the measurement. In the traced
-run, the starved voter won. Its first commit took 8 s, during which its heartbeats prevented an election, and `Resigner` starts only after that commit.
+run, the starved voter won. Its first commit took 8 s, during which its heartbeats prevented an election, and `LeadershipTransfer` starts only after that commit.
 The group recovers by itself. This takes two faulty machines, so the limit of 10 s does not cover it. No fix was tried.
 
 ## General overload

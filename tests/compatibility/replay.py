@@ -18,7 +18,7 @@ def compute_digest(values):
 async def compute_replay_digests(disk):
     """Return digests of the values on which all members of a group must agree."""
     stored = await disk.load()
-    state = RangeState.decode_snapshot(MANIFEST, stored.snapshot.segments)
+    state = RangeState.decode_snapshot(MANIFEST, stored.snapshot.chunks)
     history, results, evictions = state.history, [], []
     for entry in stored.entries:
         command = decode_command(entry.command, MANIFEST.dimensions)

@@ -52,7 +52,7 @@ class Hypervisor:
         self._directory = directory
         self._lost_times = collections.Counter()
 
-    async def read_after_stop(self, key_range, names, *, stops_wall_clocks, has_witnesses):
+    async def read_after_stop(self, key_range, names, *, stops_wall_clocks, has_clock_sources):
         """Stop `names` during a write, and query them before any leader can tell them of it."""
         exchange = self._exchange
         others = [name for name in exchange.running_names if name not in names]
@@ -61,7 +61,7 @@ class Hypervisor:
         await asyncio.sleep(MIN_PAUSE)
         row = await exchange.write_to_range(key_range, url=exchange.get_url(others[0]))
         leader = (await exchange.fetch_status(others[0]))["leader_name"]
-        paused = [leader] if has_witnesses else others
+        paused = [leader] if has_clock_sources else others
         exchange.send_signal(signal.SIGSTOP, *paused)
         duration = time.monotonic() - stop_time
         for name in names:
@@ -88,18 +88,21 @@ async def test_hosts_whose_clocks_stop_together_give_no_stale_answer(start_excha
     institutions = await restart_on_separate_hosts(exchange, INSTITUTIONS, tmp_path)
     hypervisor = Hypervisor(exchange, tmp_path)
 
-    for stops_wall_clocks, has_witnesses in ((False, False), (True, True)):
+    for stops_wall_clocks, has_clock_sources in ((False, False), (True, True)):
         key_range = await wait_for_leases(exchange, institutions)
         names = [key_range["leader"], get_followers(key_range)[0]]
         statuses = await hypervisor.read_after_stop(
-            key_range, names, stops_wall_clocks=stops_wall_clocks, has_witnesses=has_witnesses
+            key_range,
+            names,
+            stops_wall_clocks=stops_wall_clocks,
+            has_clock_sources=has_clock_sources,
         )
-        assert has_witnesses or set(statuses) <= {429, 503}
+        assert has_clock_sources or set(statuses) <= {429, 503}
 
     key_range = await wait_for_leases(exchange, institutions)
     names = [name for name, institution in institutions.items() if institution == "shared"]
     statuses = await hypervisor.read_after_stop(
-        key_range, names, stops_wall_clocks=True, has_witnesses=False
+        key_range, names, stops_wall_clocks=True, has_clock_sources=False
     )
     assert set(statuses) <= {429, 503}
     await exchange.verify_promises()

@@ -119,7 +119,7 @@ def test_hangup_during_the_first_start_leaves_a_usable_directory(tmp_path):
         "import signal; from topicring.cli.main import main; "
         "from topicring.cluster.launcher import Launcher; "
         "signal.signal(signal.SIGHUP, signal.SIG_DFL); "
-        "Launcher._found_ring = lambda *_: signal.raise_signal(signal.SIGHUP); main()"
+        "Launcher._bootstrap_ring = lambda *_: signal.raise_signal(signal.SIGHUP); main()"
     )
     command = [sys.executable, "-c", script, "cluster", "up", "--data-dir", tmp_path]
     assert subprocess.run(command, capture_output=True).returncode == 1
@@ -128,7 +128,7 @@ def test_hangup_during_the_first_start_leaves_a_usable_directory(tmp_path):
 
 def test_second_interrupt_does_not_abort_the_cleanup_of_the_first_start(tmp_path):
     with (
-        mock.patch.object(Launcher, "_found_ring", side_effect=KeyboardInterrupt),
+        mock.patch.object(Launcher, "_bootstrap_ring", side_effect=KeyboardInterrupt),
         mock.patch.object(
             ClusterDirectory, "_delete_watermarks", side_effect=[KeyboardInterrupt, None]
         ),
@@ -149,7 +149,7 @@ def send_signals(*_):
     list(map(getattr(ctypes.CDLL(None), "raise"), numbers))  # All are pending before any handler.
 
 signal.signal(signal.SIGINT, signal.default_int_handler)
-Launcher._found_ring = send_signals
+Launcher._bootstrap_ring = send_signals
 main()
 """
     command = [sys.executable, "-c", script, "cluster", "up", "--data-dir", tmp_path]

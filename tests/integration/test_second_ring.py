@@ -328,11 +328,11 @@ def test_failed_start_keeps_the_ticket(directory):
 
 def test_overlapping_commands_from_two_copies_found_one_ring(directory, backup, monkeypatch):
     """No --join connects the founders, and both commands have seen the ticket."""
-    barrier, found_ring = threading.Barrier(2), founding.found_ring
+    barrier, bootstrap_ring = threading.Barrier(2), founding.bootstrap_ring
 
     async def found_after_other_check(*arguments):
         barrier.wait(60)
-        return await found_ring(*arguments)
+        return await bootstrap_ring(*arguments)
 
     def run_bootstrap_command(path, founders):
         addresses = [peer.address for peer in founders]
@@ -345,7 +345,7 @@ def test_overlapping_commands_from_two_copies_found_one_ring(directory, backup, 
             restart_empty(cluster, founders)
         (directory / "ring.json").unlink()  # The state after `init`.
         create_ticket(Authority.load(directory))
-        monkeypatch.setattr(founding, "found_ring", found_after_other_check)
+        monkeypatch.setattr(founding, "bootstrap_ring", found_after_other_check)
         with ThreadPoolExecutor() as executor:
             futures = [
                 executor.submit(run_bootstrap_command, path, founders)

@@ -41,7 +41,7 @@ def load_fitted_ring(peer_count, row_count, is_sorted, expected_peers=None, seed
 
     async def grow_and_load(exchange):
         exchange.manifest = manifest
-        await exchange.found_ring(5)
+        await exchange.bootstrap_ring(5)
         for _ in range(peer_count - 5):
             exchange.add_node()
         await wait_until_quiet(exchange)

@@ -83,7 +83,7 @@ def test_exchange_shrinks_to_three_peers_and_grows_again(is_concurrent):
 
 def test_peers_join_at_once():
     async def add_peers(exchange):
-        await exchange.found_ring(COPY_COUNT)
+        await exchange.bootstrap_ring(COPY_COUNT)
         async with apply_load(exchange):
             for _ in range(47):
                 exchange.add_node()

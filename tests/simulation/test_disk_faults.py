@@ -362,7 +362,7 @@ async def test_offer_for_a_split_does_not_end_a_membership_that_an_invitation_be
 
 def test_candidate_locates_an_empty_voter_that_only_its_unapplied_log_lists():
     async def move_peers(exchange):
-        await exchange.found_ring(3)
+        await exchange.bootstrap_ring(3)
         founders = list(exchange.nodes.values())
         newcomers = [exchange.add_node() for _ in range(2)]
         await exchange.wait_until_converged()
@@ -416,7 +416,7 @@ def test_ring_that_only_one_founder_stored_forms_after_a_granted_recovery(founde
 @pytest.mark.parametrize("pause", [5, 40])
 def test_old_disks_of_the_founders_leave_the_newest_copy_intact(restored_count, pause):
     async def restore_founders(exchange):
-        await exchange.found_ring(3)
+        await exchange.bootstrap_ring(3)
         founders = list(exchange.nodes.values())
         restored, images = founders[:restored_count], [node.drive.image for node in founders]
         for node in founders[restored_count:]:

@@ -27,7 +27,7 @@ async def test_full_group_refuses_only_registrations_until_it_has_room(controlle
 
     await fill_disks(followers[2:3])
     with pytest.raises(InsufficientStorageError, match=followers[2].name):
-        leader.peer.membership.replica.space.check_room()
+        leader.peer.membership.replica.space.check_capacity()
     request = client.create_registration("publisher", [client.history.get_vector(key)], ["new"])
     row_count = leader.peer.get_status().descriptor_count
     await client.send_write(request, node=followers[0])

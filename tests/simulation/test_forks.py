@@ -16,7 +16,7 @@ def run_with_old_founders(script, peer_count):
     async def run_phases(exchange):
         controller = Controller(exchange)
         with controller.install_hooks():
-            await exchange.found_ring(3)
+            await exchange.bootstrap_ring(3)
             founders = list(exchange.nodes.values())
             images = [node.drive.image for node in founders]
             for _ in range(peer_count - len(founders)):

@@ -47,7 +47,7 @@ def test_overlapping_commands_found_one_ring(first_index):
 @pytest.mark.parametrize("is_seed_running", [False, True])
 def test_peers_that_join_a_ring_do_not_found_another(is_seed_running):
     async def run_commands(exchange):
-        await exchange.found_ring(5)
+        await exchange.bootstrap_ring(5)
         seed = next(iter(exchange.nodes.values()))
         if not is_seed_running:
             await seed.stop()

@@ -29,7 +29,7 @@ def get_key(controller):
 
 
 def get_impairment(node):
-    return node.replica.log.verdict or node.replica.log.reported_impairment
+    return node.replica.log.impairment or node.replica.log.reported_impairment
 
 
 @contextlib.asynccontextmanager

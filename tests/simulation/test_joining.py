@@ -74,20 +74,20 @@ def test_founding_is_retried_after_a_timeout(slow_attempt):
         if next(attempts) == slow_attempt:
             await delay_connection()
 
-    async def found_ring(exchange):
+    async def bootstrap_ring(exchange):
         with intercept_connections("p1.invalid:7000", delay_one_connection):
-            await exchange.found_ring(3)
+            await exchange.bootstrap_ring(3)
 
-    assert run_scenario(build_plain_scenario(), script=found_ring).range_count == 1
+    assert run_scenario(build_plain_scenario(), script=bootstrap_ring).range_count == 1
 
 
 def test_founding_fails_if_a_connection_is_refused():
-    async def found_ring(exchange):
+    async def bootstrap_ring(exchange):
         refusal = intercept_connections("p1.invalid:7000", refuse_connection)
         with refusal, pytest.raises(NotSentError, match="refused"):
-            await exchange.found_ring(3)
+            await exchange.bootstrap_ring(3)
 
-    assert run_scenario(build_plain_scenario(), script=found_ring).range_count == 0
+    assert run_scenario(build_plain_scenario(), script=bootstrap_ring).range_count == 0
 
 
 @define_script_test(5)

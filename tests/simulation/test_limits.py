@@ -66,7 +66,7 @@ async def test_group_that_is_short_of_memory_refuses_only_registrations(controll
         set_available_memory(node, 1)
     await asyncio.sleep(1)
     with pytest.raises(InsufficientStorageError, match=followers[0].name):
-        leader.replica.space.check_room()
+        leader.replica.space.check_capacity()
     assert not await register_batch(controller, leader, 1)
     deletion = controller.client.create_deletion([get_key(controller)], None)
     await controller.send_write(deletion, leader)

@@ -17,7 +17,7 @@ SEED_COUNT = int(os.environ.get("TOPICRING_LOST_MAJORITY_SEEDS", "16"))
 
 async def lose_majority(exchange):
     rng = exchange.scheduler.create_rng("lost majority")
-    await exchange.found_ring(exchange.scenario.peer_count)
+    await exchange.bootstrap_ring(exchange.scenario.peer_count)
     async with apply_load(exchange) as workload:
         await workload.wait_for_initial_rows()
         running, backups = list(exchange.nodes.values()), []

@@ -19,13 +19,13 @@ ALL_ROWS = {"filter": {"publisher": {"prefix": ""}}}
 
 def record_calls(monkeypatch):
     """Return the list that receives each request to a replica."""
-    requests, select_hits = [], filtered_search.SelectionService.select_hits
+    requests, select_hits = [], filtered_search.FilteredSearchService.select_hits
 
     def record_and_select(service, replica, request, *arguments):
         requests.append(request)
         return select_hits(service, replica, request, *arguments)
 
-    monkeypatch.setattr(filtered_search.SelectionService, "select_hits", record_and_select)
+    monkeypatch.setattr(filtered_search.FilteredSearchService, "select_hits", record_and_select)
     return requests
 
 

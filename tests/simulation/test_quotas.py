@@ -118,7 +118,7 @@ async def test_no_batch_exceeds_the_burst_or_delays_a_new_token(controller):
 
 
 @define_script_test(5)
-async def test_returning_keeper_counts_again(controller):
+async def test_returning_quota_owner_counts_again(controller):
     first, second, *_, entry = list_nodes(controller)
 
     async def transfer_leadership(source, target):
@@ -179,11 +179,11 @@ async def test_refund_after_a_count_frees_no_quota(controller):
 @define_script_test(5)
 async def test_charge_without_a_receipt_uses_the_same_account(controller):
     """Release 0.5.0 calls `CHARGE_ROWS` on a peer whose record still has protocol version 4."""
-    keeper, caller, *_ = list_nodes(controller)
+    quota_owner, caller, *_ = list_nodes(controller)
     charge = Charge("lab", 10 * BURST_SECONDS, 0, 10)
 
     async def send_charge():
-        return await caller.peer.endpoint.call(keeper.info, CHARGE_ROWS, charge, 5.0)
+        return await caller.peer.endpoint.call(quota_owner.info, CHARGE_ROWS, charge, 5.0)
 
     assert await caller.process.run(send_charge()) is True
     with pytest.raises(OverloadedError, match="write rate of 10"):

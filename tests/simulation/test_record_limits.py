@@ -217,7 +217,7 @@ async def test_absent_ids_do_not_take_the_last_room_of_a_range(controller):
     await asyncio.sleep(IDLE_CHECK_PERIOD + 1)
     results = [await publisher.delete_keys(publisher.generate_keys(1000)) for _ in range(50)]
     assert (results[0], results[-1]) == ({RowOutcome.ABSENT}, {InsufficientStorageError})
-    publisher.leader.replica.space.check_room()
+    publisher.leader.replica.space.check_capacity()
 
 
 async def check_last_memory(controller, voters):

@@ -11,11 +11,11 @@ from topicring.fencing.fence import Fence
 # ruff: noqa: F811
 
 
-def build_fence(generation, known_generations=None, is_settlement=False):
+def build_fence(generation, known_generations=None, resolves_conflict=False):
     """Its run has made no takeover. Without `known_generations`, it is from release 0.4."""
     parent_generation = max(known_generations or [0])
     fields = generation, (KEY_SPACE,), (), (), (), parent_generation, known_generations
-    return Fence(*fields, owner_names=("p0",), is_settlement=is_settlement)
+    return Fence(*fields, owner_names=("p0",), resolves_conflict=resolves_conflict)
 
 
 async def publish_fences(nodes, fences):
@@ -31,7 +31,7 @@ def count_fences(nodes):
 
 
 RIVALS = [build_fence(100, ()), build_fence(200, ())]
-SETTLED_RIVALS = [*RIVALS, build_fence(300, (200, 100), is_settlement=True)]
+SETTLED_RIVALS = [*RIVALS, build_fence(300, (200, 100), resolves_conflict=True)]
 
 
 @pytest.mark.parametrize(

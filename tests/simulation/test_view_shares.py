@@ -13,7 +13,7 @@ from topicring.coordinator.filtered_search import _RoundPlan
 from topicring.coordinator.search import QueryAnswer
 from topicring.model.query import Query
 from topicring.protocol.replica_messages import SELECT, SelectRequest
-from topicring.replica.reads.filtered_search import SelectionService
+from topicring.replica.reads.filtered_search import FilteredSearchService
 
 
 async def check_light_client_is_answered(
@@ -36,7 +36,7 @@ async def check_light_client_is_answered(
 
     with (
         mock.patch.object(SimulatedRuntime, "run_at_low_priority", search_slowly),
-        mock.patch.object(SelectionService, "_search_slice", return_value=False),
+        mock.patch.object(FilteredSearchService, "_search_slice", return_value=False),
     ):
         clients = itertools.cycle(f"heavy{index}" for index in range(heavy_client_count))
         load = asyncio.gather(*(send_batch(node, next(clients), 20.0) for node in nodes * 50))

@@ -51,7 +51,7 @@ def test_shared_wrong_wall_clock_gives_no_stale_read(error, skewed_side):
         await controller.open_link(caller, reader)
         sides = {"writer": [leader, *voters[2:]], "reader": [reader, *others]}
         skewed = sides.get(skewed_side, voters + others)
-        with controller.partition_nodes([reader, caller], voters):  # No writer is a witness.
+        with controller.partition_nodes([reader, caller], voters):  # No writer is a clock source.
             assert await controller.read_replica(key, caller, reader)
             attempt = asyncio.ensure_future(controller.send_write(request, leader))
             await asyncio.sleep(0.1)

@@ -56,7 +56,7 @@ LOCAL = PeerInfo("local", "local:1", "local-host", "west")
 REFUSED = NotSentError("connection refused")
 SILENT = NoReplyError("timeout")  # Raised only once the call's timeout has passed.
 
-Call = collections.namedtuple("Call", "name request")
+PendingCall = collections.namedtuple("PendingCall", "name request")
 
 
 def run_in_virtual_time(test):
@@ -116,7 +116,7 @@ class FakeEndpoint:
             else:
                 future.set_result(result)
 
-        self.calls.append(Call(name, request))
+        self.calls.append(PendingCall(name, request))
         self.pending_counts[name] += 1
         loop.call_later(timeout if fault is SILENT else self.delays[name], complete_call)
         return future

@@ -29,16 +29,16 @@ def build_entries(start, stop, term=1, size=100):
     ]
 
 
-def build_snapshot(index, term=1, segments=None):
-    if segments is None:
-        segments = [b"first %d" % index * 50, b"", b"third %d" % index * 50]
-    return Snapshot(SnapshotPoint(index, term, Configuration(0, ())), segments)
+def build_snapshot(index, term=1, chunks=None):
+    if chunks is None:
+        chunks = [b"first %d" % index * 50, b"", b"third %d" % index * 50]
+    return Snapshot(SnapshotPoint(index, term, Configuration(0, ())), chunks)
 
 
 async def read_state(disk):
     """Return the stored replica as comparable values."""
     replica = await disk.load()
-    snapshot = Snapshot(replica.snapshot.point, list(replica.snapshot.segments))
+    snapshot = Snapshot(replica.snapshot.point, list(replica.snapshot.chunks))
     return replica.hard_state, snapshot, list(replica.entries)
 
 

@@ -295,7 +295,7 @@ class Balancer:
         quotas = MemberQuotas(view, plan, self._history.are_members_moving(now))
         donations = plan_donations(view, plan, quotas, stalled_ids)
         voter_donations: Counter[tuple[int, int]] = Counter()
-        if view.unwilling_count:
+        if view.ineligible_voter_count:
             voter_donations = plan_donations(view, plan, quotas, stalled_ids, for_voting=True)
         moves = voter_donations | donations
         self._history.track_assignments(view, plan, moves, now)
@@ -430,7 +430,7 @@ def _propose_split(view: RingView, index: int, piece_count: int, is_growing: boo
     members = get_live_members(record)
     learner_count = sum(not member.is_voter for member in members)
     spare_count = min(learner_count, len(members) - VOTER_COUNT)
-    if spare_count < VOTER_COUNT or view.willing_counts[index] < 2 * VOTER_COUNT:
+    if spare_count < VOTER_COUNT or view.eligible_voter_counts[index] < 2 * VOTER_COUNT:
         return
     share = piece_count // 2 / piece_count
     cut = build_split_cut(piece_count, "rows")

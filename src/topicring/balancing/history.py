@@ -58,8 +58,8 @@ class _Sample(NamedTuple):
     live_count: int
     member_count: int
     row_count: int
-    willing_count: int  # The live members that do not avoid voting.
-    willing_member_count: int  # The same of `member_count`.
+    eligible_voter_count: int  # The live members that do not avoid voting.
+    eligible_member_count: int  # The same of `member_count`.
 
 
 class RingHistory:
@@ -92,11 +92,16 @@ class RingHistory:
         if any(count > self._member_counts.get(key, count) for key, count in counts.items()):
             self._arrival_time = now
         self._member_counts = counts
-        willing_count = live_count - view.unwilling_count
-        willing_member_count = member_count - _count_unwilling_peers(view)
+        eligible_voter_count = live_count - view.ineligible_voter_count
+        eligible_member_count = member_count - _count_ineligible_peers(view)
         samples.append(
             _Sample(
-                now, live_count, member_count, view.row_count, willing_count, willing_member_count
+                now,
+                live_count,
+                member_count,
+                view.row_count,
+                eligible_voter_count,
+                eligible_member_count,
             )
         )
         while samples[0].time < now - SHRINK_WINDOW:
@@ -104,12 +109,12 @@ class RingHistory:
         recent = [sample for sample in samples if sample.time >= now - TRANSIT_WINDOW]
         min_count = min(
             compute_range_count(view.manifest, max(each.live_count for each in recent)),
-            max(1, max(each.willing_count for each in recent) // VOTER_COUNT),
+            max(1, max(each.eligible_voter_count for each in recent) // VOTER_COUNT),
         )
         peak_count = max(each.member_count for each in samples)
         max_count = compute_range_count(view.manifest, int(SHRINK_MARGIN * peak_count))
-        willing_peak_count = max(each.willing_member_count for each in samples)
-        max_count = min(max_count, _compute_voting_limit(view, peak_count, willing_peak_count))
+        eligible_peak_count = max(each.eligible_member_count for each in samples)
+        max_count = min(max_count, _compute_voting_limit(view, peak_count, eligible_peak_count))
         spare_ids = self._find_missing_groups(view, now)
         spare_count = max(0, min(len(spare_ids), max_count - view.range_count))
         view.add_spare_groups(spare_count)
@@ -157,7 +162,7 @@ class RingHistory:
             key = record.group_id, record.generation, record.configuration_index
             seconds = previous.get(key, -elapsed) + elapsed
             # Without members or a donor, a failure to split is not this group's.
-            can_split = index in recipients or view.willing_counts[index] >= 2 * VOTER_COUNT
+            can_split = index in recipients or view.eligible_voter_counts[index] >= 2 * VOTER_COUNT
             is_assigned = (plan.piece_counts[index] > 1 and can_split) or index in actors
             is_stalled = previous.get(key, 0.0) > STALL_TIMEOUT
             if is_stalled:
@@ -207,16 +212,16 @@ class RingHistory:
         return max(0, limit - len(source_ids | spare_ids))
 
 
-def _compute_voting_limit(view: RingView, peer_count: int, willing_count: int) -> int:
+def _compute_voting_limit(view: RingView, peer_count: int, eligible_voter_count: int) -> int:
     """Return the range count above which some voters are unwilling, if merges can help."""
-    range_count = max(1, willing_count // VOTER_COUNT)
+    range_count = max(1, eligible_voter_count // VOTER_COUNT)
     max_peer_count = range_count * compute_member_limit(view.group_size)
-    if willing_count == peer_count or peer_count > max_peer_count:
+    if eligible_voter_count == peer_count or peer_count > max_peer_count:
         return sys.maxsize
     return range_count
 
 
-def _count_unwilling_peers(view: RingView) -> int:
+def _count_ineligible_peers(view: RingView) -> int:
     peers = (member.peer for record in view.records for member in get_expected_members(record))
     return len({peer.name for peer in peers if peer.avoids_voting})
 

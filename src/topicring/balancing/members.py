@@ -112,7 +112,7 @@ def plan_donations(
     With `for_voting`, count only the members that are willing to vote, and the quotas of voters.
     """
     donations: Counter[tuple[int, int]] = Counter()
-    counts = list(view.willing_counts if for_voting else view.live_counts)
+    counts = list(view.eligible_voter_counts if for_voting else view.live_counts)
     donors = [i for i, record in enumerate(view.records) if record.group_id not in stalled_ids]
 
     def fill_quotas(

@@ -189,8 +189,8 @@ def _find_shifts(
             if not (is_downstream and source in sources and view.is_idle(source)):
                 continue
             row_count = min(flow, sizes[source] - MIN_TRANSIT_RATIO * mean_size)
-            has_room = sizes[target] + flow <= MAX_TRANSIT_RATIO * mean_size
-            if row_count >= min_count and (has_room or source in oversized):
+            has_capacity = sizes[target] + flow <= MAX_TRANSIT_RATIO * mean_size
+            if row_count >= min_count and (has_capacity or source in oversized):
                 yield source in oversized, row_count, source, target
 
 

@@ -111,9 +111,9 @@ class RingView:
         )
         self.live_counts = [len(get_live_members(record)) for record in self.records]
         self.protocol_versions = [record.protocol_version for record in self.records]
-        self.willing_counts = list(map(_count_willing_members, self.records))
-        self.unwilling_count = sum(
-            len(get_live_members(each)) - _count_willing_members(each) for each in records.values()
+        self.eligible_voter_counts = list(map(_count_eligible_members, self.records))
+        self.ineligible_voter_count = sum(
+            len(get_live_members(each)) - _count_eligible_members(each) for each in records.values()
         )
         reports = {each for record in records.values() for each in record.load.leaderless_groups}
         self.is_leaderless = [(each.group_id, each.term) in reports for each in self.records]
@@ -189,7 +189,7 @@ class RingView:
         return min(1.0, max(0.0, 6 * write_rate / self.write_limit - 2))
 
 
-def _count_willing_members(record: RangeRecord) -> int:
+def _count_eligible_members(record: RangeRecord) -> int:
     return sum(not member.peer.avoids_voting for member in get_live_members(record))
 
 

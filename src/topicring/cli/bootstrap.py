@@ -45,7 +45,7 @@ _UNFINISHED_ADVICE = (
 @add_first_ring_option
 @add_replace_ring_option
 @report_interruption(_UNFINISHED_ADVICE)
-def bootstrap_ring(
+def run_bootstrap(
     addresses: tuple[str, ...],
     exchange_directory: Path,
     timeout: float,
@@ -69,7 +69,9 @@ def bootstrap_ring(
     authority.check_administrator("found the ring")
     earlier_ring = read_ring_file(authority)
     try:
-        ring_id = asyncio.run(_found_ring(authority, addresses, timeout, first_ring, replace_ring))
+        ring_id = asyncio.run(
+            _bootstrap_ring(authority, addresses, timeout, first_ring, replace_ring)
+        )
     except TopicringError:
         ring = read_ring_file(authority)
         if ring and ring != earlier_ring and not ring.is_confirmed:
@@ -78,14 +80,14 @@ def bootstrap_ring(
     click.echo(f"Founded ring {ring_id:016x} on {len(addresses)} peers.")
 
 
-async def _found_ring(
+async def _bootstrap_ring(
     authority: Authority,
     addresses: Sequence[str],
     timeout: float,
     first_ring: bool,
     replace_ring: bool,
 ) -> RingId:
-    from topicring.membership.founding import found_ring  # Loads numba; `--help` should not.
+    from topicring.membership.founding import bootstrap_ring  # Loads numba; `--help` should not.
 
     earlier_ring = read_ring_file(authority)
     needs_ticket = check_declarations(authority, earlier_ring, first_ring, replace_ring)
@@ -116,7 +118,7 @@ async def _found_ring(
                 await session.exchange_revocations()
         if earlier_ring:
             await check_ring_is_gone(authority, endpoint, earlier_ring, addresses, replace_ring)
-        ring_id = await found_ring(
+        ring_id = await bootstrap_ring(
             SystemRuntime(), endpoint, addresses, record_attempt, replaced_ids
         )
     record_ring(ring_id, is_confirmed=True)
@@ -137,7 +139,7 @@ async def _wait_for_listener(endpoint: Endpoint, address: str) -> None:
             )
             failure_count = 0 if is_waiting else failure_count + 1
             if failure_count > 1 or isinstance(error.__cause__, TimeoutError):
-                return  # `found_ring` retries after a timeout, and reports any other error.
+                return  # `bootstrap_ring` retries after a timeout, and reports any other error.
         if attempt == 0 and is_waiting:
             click.echo(f"Waiting for a peer to listen on {address}.", err=True)
         await asyncio.sleep(_RETRY_DELAY)

@@ -37,7 +37,7 @@ _COMMANDS = {
     "accept-admission": "institution:accept_admission",
     "issue-peer": "admin:issue_peer",
     "issue-token": "admin:issue_token",
-    "bootstrap": "bootstrap:bootstrap_ring",
+    "bootstrap": "bootstrap:run_bootstrap",
     "renew": "renew:renew_certificates",
     "replace-root": "renew:replace_root",
     "grant-recovery": "grant_recovery:grant_recovery",

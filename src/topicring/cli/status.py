@@ -125,9 +125,9 @@ def find_unsafe_reason(peer: Status, ring: Ring) -> str | None:
             return (
                 f"{label} would have {remaining_count} healthy voters, and needs {required_count}"
             )
-        names_with_room = set(entry.healthy_voters) - set(entry.low_space_voters)
+        names_with_capacity = set(entry.healthy_voters) - set(entry.low_space_voters)
         # A range that is already full loses nothing, and a higher limit needs a restart.
-        if peer.name in names_with_room and len(names_with_room) == required_count:
+        if peer.name in names_with_capacity and len(names_with_capacity) == required_count:
             return (
                 f"{label} would refuse registrations, because there is no room on "
                 f"{', '.join(entry.low_space_voters)}"

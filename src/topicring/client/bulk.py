@@ -10,13 +10,19 @@ from topicring.client.encoding import check_unique_labels, convert_descriptor, e
 from topicring.client.errors import BulkWriteError
 from topicring.client.ordering import BatchIdentity
 from topicring.client.refusals import is_state_dependent
-from topicring.client.retry import Call, RunningWrite, Session, is_retryable, merge_errors
+from topicring.client.retry import (
+    RequestAttempts,
+    RunningWrite,
+    Session,
+    is_retryable,
+    merge_errors,
+)
 from topicring.client.settlement import (
     Item,
+    cancel_unknown_writes,
     confirm_refusal,
     describe_unproven_refusal,
     record_unknown_write,
-    settle_items,
     track_write,
 )
 from topicring.model import api
@@ -52,13 +58,13 @@ class _Batch:
         self.first_row = first_row
         self.row_count = row_count
         self.items: list[Item] = []
-        self.call: Call | None = None  # Set before its first request is sent.
+        self.call: RequestAttempts | None = None  # Set before its first request is sent.
         self.first_sent_index = 0  # Of that call.
         self.pending = list(range(row_count))
         self.results: dict[int, api.BatchResult] = {}
         self._errors: dict[int, TopicringError] = {}
 
-    def record_response(self, response: api.BatchResponse, call: Call) -> None:
+    def record_response(self, response: api.BatchResponse, call: RequestAttempts) -> None:
         """A pending row was in every earlier attempt, so `call.unknown_outcome` applies to it."""
         sent = self.pending
         if len(response.results) != len(sent):
@@ -220,13 +226,13 @@ class BulkWrite:
 
     def _write_rows(self, batch: _Batch, indices: list[int]) -> Procedure[None]:
         """Write the rows with one call, or as two halves in turn if they are too many for one."""
-        call = Call(self._session, self._timeout, is_write=True, is_bulk=True)
+        call = RequestAttempts(self._session, self._timeout, is_write=True, is_bulk=True)
         batch.pending, batch.first_sent_index = indices, indices[0]
         is_too_large, is_deletion = False, isinstance(batch.items[0], str)
         write = RunningWrite(batch.get_items(indices))
         try:
             self._session.check_open(self._close_count)
-            is_settled = yield from self._settle_rows(call, write.items)
+            is_settled = yield from self._cancel_unknown_rows(call, write.items)
         except TopicringError as error:
             batch.record_error(error)
             return
@@ -252,14 +258,14 @@ class BulkWrite:
         if is_too_large:
             yield from self._write_halves(batch)
 
-    def _settle_rows(self, call: Call, items: list[Item]) -> Procedure[bool]:
+    def _cancel_unknown_rows(self, call: RequestAttempts, items: list[Item]) -> Procedure[bool]:
         """Return False if `items` are too many deletions for a full range to cancel at once.
 
         Each deletion refunds its cancellation, so even a single one waits for the other batches.
         """
         while True:
             try:
-                yield from settle_items(self._session, call, items)
+                yield from cancel_unknown_writes(self._session, call, items)
             except InsufficientStorageError:
                 if not isinstance(items[0], str):
                     raise
@@ -276,7 +282,7 @@ class BulkWrite:
         if all(index in batch.results for index in first_half):
             yield from self._write_rows(batch, second_half)
 
-    def _send_ids(self, batch: _Batch, call: Call) -> Procedure[None]:
+    def _send_ids(self, batch: _Batch, call: RequestAttempts) -> Procedure[None]:
         """Halves keep the key, whose record has the `deleted` flags of any applied attempt."""
         try:
             return (yield from self._send_pending_rows(batch, call))
@@ -294,7 +300,7 @@ class BulkWrite:
         if all(index in batch.results for index in first_half):
             yield from self._send_ids(batch, call)
 
-    def _send_pending_rows(self, batch: _Batch, call: Call) -> Procedure[None]:
+    def _send_pending_rows(self, batch: _Batch, call: RequestAttempts) -> Procedure[None]:
         while True:
             body = encode_body(self._request_type(batch.get_items(batch.pending)))
             if len(body) > self._max_body_bytes and len(batch.pending) > 1:

@@ -13,8 +13,8 @@ from topicring.client.encoding import (
     convert_descriptor,
     encode_body,
 )
-from topicring.client.retry import Call, RunningWrite, Session
-from topicring.client.settlement import Item, send_attempts, settle_items, track_write
+from topicring.client.retry import RequestAttempts, RunningWrite, Session
+from topicring.client.settlement import Item, cancel_unknown_writes, send_attempts, track_write
 from topicring.model import api
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
 from topicring.model.errors import TopicringError
@@ -46,7 +46,7 @@ def register_descriptor(
 ) -> Procedure[str]:
     row = convert_descriptor(vector, source, metadata)
     body = encode_body(row)
-    call = Call(session, timeout, is_write=True)
+    call = RequestAttempts(session, timeout, is_write=True)
     attempts = call.send_request("POST", "/v1/descriptors", body, api.RegisterResponse)
     return (yield from _write_item(session, call, row, attempts)).id
 
@@ -55,14 +55,16 @@ def delete_descriptor(
     session: Session, descriptor_id: str, timeout: float | None
 ) -> Procedure[bool]:
     path = _build_descriptor_path(descriptor_id)
-    call = Call(session, timeout, is_write=True)
+    call = RequestAttempts(session, timeout, is_write=True)
     attempts = call.send_request("DELETE", path, None, api.DeleteResponse)
     return (yield from _write_item(session, call, descriptor_id, attempts)).deleted
 
 
-def _write_item(session: Session, call: Call, item: Item, attempts: Procedure[T]) -> Procedure[T]:
+def _write_item(
+    session: Session, call: RequestAttempts, item: Item, attempts: Procedure[T]
+) -> Procedure[T]:
     if session.unknown_writes:
-        yield from settle_items(session, call, [item])
+        yield from cancel_unknown_writes(session, call, [item])
     with track_write(session, call, RunningWrite([item])) as write:
         result = yield from send_attempts(session, call, write, attempts)
         write.items = []
@@ -95,7 +97,7 @@ def get_page(
     if is_durable:
         parameters["durable"] = "true"
     query = urlencode({name: value for name, value in parameters.items() if value is not None})
-    call = Call(session, timeout, is_bulk=True)
+    call = RequestAttempts(session, timeout, is_bulk=True)
     return (yield from call.send_request("GET", f"/v1/descriptors?{query}", None, EncodedPage))
 
 
@@ -111,7 +113,7 @@ def count_descriptors(
     if publisher is not None:
         validate_publisher(publisher)
         target += f"?{urlencode({'publisher': publisher})}"
-    call = Call(session, timeout, is_bulk=True)
+    call = RequestAttempts(session, timeout, is_bulk=True)
     response = yield from call.send_request("GET", target, None, api.PublisherList)
     return {each.name: each.descriptor_count for each in response.publishers}
 
@@ -124,7 +126,7 @@ def check_deletions(
     timeout: float | None,
 ) -> Procedure[api.DeletionCheck]:
     body = encode_body(api.DeletionCheckRequest(since, allow_partial, list(skipped_ranges)))
-    call = Call(session, timeout, is_bulk=True)
+    call = RequestAttempts(session, timeout, is_bulk=True)
     return call.send_request("POST", "/v1/deletion-check", body, api.DeletionCheck)
 
 
@@ -136,7 +138,7 @@ def get_status(session: Session, memory: bool, timeout: float | None) -> Procedu
 def get_resource(
     session: Session, target: str, response_type: type[T], timeout: float | None
 ) -> Procedure[T]:
-    return Call(session, timeout).send_request("GET", target, None, response_type)
+    return RequestAttempts(session, timeout).send_request("GET", target, None, response_type)
 
 
 def _build_descriptor_path(descriptor_id: str) -> str:

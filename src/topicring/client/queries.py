@@ -20,7 +20,7 @@ from topicring.client.encoding import (
     encode_body,
 )
 from topicring.client.errors import PartialResultError, PartialResultWarning
-from topicring.client.retry import Call, Session, is_retryable
+from topicring.client.retry import RequestAttempts, Session, is_retryable
 from topicring.model import api, error_texts
 from topicring.model.errors import InvalidRequestError, TooLargeError, TopicringError, build_error
 
@@ -81,7 +81,7 @@ def query_nearest(
     timeout: float | None,
 ) -> Procedure[api.QueryResponse]:
     request.vector, request.like = None if vector is None else convert_vector(vector), like
-    call, body = Call(session, timeout), encode_body(request)
+    call, body = RequestAttempts(session, timeout), encode_body(request)
     try:
         answer = yield from call.send_request("POST", "/v1/query", body, api.QueryResponse)
     except InvalidRequestError as error:
@@ -91,7 +91,7 @@ def query_nearest(
     return answer
 
 
-def _explain_refusal(call: Call, message: str) -> str:
+def _explain_refusal(call: RequestAttempts, message: str) -> str:
     """Return `message`, or what it means if a peer of 0.5.0 has refused a valid time bound."""
     if not error_texts.UNKNOWN_TIME_BOUND_PATTERN.search(message):
         return message
@@ -135,7 +135,7 @@ def _send_batch(
     session: Session, requests: dict[int, api.QueryRequest], timeout: float | None
 ) -> Procedure[list[api.QueryResponse]]:
     """Repeat the queries that are refused for now. `requests` is keyed by row."""
-    call, answers = Call(session, timeout, is_bulk=True), dict[int, api.QueryResponse]()
+    call, answers = RequestAttempts(session, timeout, is_bulk=True), dict[int, api.QueryResponse]()
     batch_size = len(requests)
     while rows := [row for row in requests if row not in answers][:batch_size]:
         body = encode_body(api.BatchQueryRequest([requests[row] for row in rows]))

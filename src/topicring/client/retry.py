@@ -162,7 +162,7 @@ class Session:
         return {"Authorization": f"Bearer {self._token}", "Idempotency-Key": idempotency_key}
 
 
-class Call:
+class RequestAttempts:
     """The attempts of one logical request."""
 
     def __init__(

@@ -14,7 +14,13 @@ from urllib.parse import urlencode
 
 from topicring.client.effects import Procedure
 from topicring.client.encoding import encode_body
-from topicring.client.retry import Call, RunningWrite, Session, UnknownWrite, is_retryable
+from topicring.client.retry import (
+    RequestAttempts,
+    RunningWrite,
+    Session,
+    UnknownWrite,
+    is_retryable,
+)
 from topicring.model import api, error_texts
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
 from topicring.model.errors import (
@@ -41,7 +47,9 @@ MAX_ITEMS_PER_REQUEST = 5_000
 
 
 @contextlib.contextmanager
-def track_write(session: Session, call: Call, write: RunningWrite) -> Iterator[RunningWrite]:
+def track_write(
+    session: Session, call: RequestAttempts, write: RunningWrite
+) -> Iterator[RunningWrite]:
     """Enclose the attempts of `call`. The items that `write` has at the end stay unknown."""
     key = call.idempotency_key
     session.running_writes[key] = write
@@ -62,7 +70,7 @@ def record_unknown_write(session: Session, key: str) -> None:
 
 
 def send_attempts(
-    session: Session, call: Call, write: RunningWrite, attempts: Procedure[T]
+    session: Session, call: RequestAttempts, write: RunningWrite, attempts: Procedure[T]
 ) -> Procedure[T]:
     """Run `attempts`. Raise a refusal, and clear `write`, only if nothing was written."""
     try:
@@ -76,7 +84,9 @@ def send_attempts(
         raise
 
 
-def confirm_refusal(session: Session, call: Call, items: Iterable[Item]) -> Procedure[bool]:
+def confirm_refusal(
+    session: Session, call: RequestAttempts, items: Iterable[Item]
+) -> Procedure[bool]:
     """Return whether no copy of the refused `call` has written `items`, and none ever will."""
     if not call.has_unproven_refusal:
         return True
@@ -98,7 +108,9 @@ def describe_unproven_refusal(error: TopicringError) -> OutcomeUnknownError:
     return unknown_outcome
 
 
-def settle_items(session: Session, call: Call, items: Iterable[Item]) -> Procedure[None]:
+def cancel_unknown_writes(
+    session: Session, call: RequestAttempts, items: Iterable[Item]
+) -> Procedure[None]:
     """Cancel the unknown writes to `items`, within the deadline of the `call` that writes them."""
     yield from _cancel_old_writes(session, call)
     if not (writes := session.unknown_writes.copy()):
@@ -120,8 +132,8 @@ def _may_share_ids(first: UnknownWrite, second: UnknownWrite) -> bool:
     return not (sources and other_sources and sources.isdisjoint(other_sources))
 
 
-def settle_source(
-    session: Session, call: Call, source: str, kept_key: bytes | None
+def cancel_unknown_source_writes(
+    session: Session, call: RequestAttempts, source: str, kept_key: bytes | None
 ) -> Procedure[None]:
     """Cancel the unknown registrations of `source`, and the unknown deletions by it."""
     yield from _cancel_old_writes(session, call)
@@ -152,7 +164,7 @@ def settle_writes(session: Session, timeout: float | None) -> Procedure[None]:
     running_keys = set(session.running_writes.copy())
     if not (running_keys or session.unknown_writes):
         return
-    call = Call(session, timeout, is_write=True)
+    call = RequestAttempts(session, timeout, is_write=True)
     deadline = session.clock() + min(RUNNING_WRITE_TIMEOUT, call.get_remaining_time() / 4)
     while not running_keys.isdisjoint(session.running_writes.copy()) and session.clock() < deadline:
         yield RUNNING_WRITE_POLL_INTERVAL
@@ -168,7 +180,7 @@ def settle_writes(session: Session, timeout: float | None) -> Procedure[None]:
 
 
 def _cancel_whole_writes(
-    session: Session, call: Call, writes: dict[str, UnknownWrite]
+    session: Session, call: RequestAttempts, writes: dict[str, UnknownWrite]
 ) -> Procedure[None]:
     yield from _compute_ids(session, call, list(writes.values()))
     for key, write in writes.items():
@@ -180,13 +192,15 @@ def _cancel_whole_writes(
             yield from _cancel_write(session, call, key, write, write.ids.copy())
 
 
-def _cancel_old_writes(session: Session, parent: Call) -> Procedure[None]:
+def _cancel_old_writes(session: Session, parent: RequestAttempts) -> Procedure[None]:
     """A failure keeps the writes, and does not fail `parent`, which may need other ranges."""
     now = session.clock()
     if not session.unknown_writes or now < session.next_cleanup_time:
         return
     session.next_cleanup_time = now + CLEANUP_RETRY_INTERVAL
-    call = Call(session, min(CLEANUP_TIMEOUT, parent.get_remaining_time() / 4), is_write=True)
+    call = RequestAttempts(
+        session, min(CLEANUP_TIMEOUT, parent.get_remaining_time() / 4), is_write=True
+    )
     with contextlib.suppress(TopicringError):
         for key, write in session.unknown_writes.copy().items():
             if now - write.recorded_at > RETENTION:
@@ -210,11 +224,11 @@ def _describe_write(session: Session, items: Iterable[Item]) -> UnknownWrite:
     return write
 
 
-def _list_ids(session: Session, parent: Call, source: str) -> Procedure[list[str]]:
+def _list_ids(session: Session, parent: RequestAttempts, source: str) -> Procedure[list[str]]:
     ids: list[str] = []
     cursor: str | None = ""
     while cursor is not None:
-        call = Call(session, parent.get_remaining_time(), is_bulk=True)
+        call = RequestAttempts(session, parent.get_remaining_time(), is_bulk=True)
         target = f"/v1/descriptors?{urlencode({'source': source, 'cursor': cursor})}"
         page: api.DescriptorPage = yield from call.send_request(
             "GET", target, None, api.DescriptorPage
@@ -224,11 +238,13 @@ def _list_ids(session: Session, parent: Call, source: str) -> Procedure[list[str
     return ids
 
 
-def _compute_ids(session: Session, parent: Call, writes: list[UnknownWrite]) -> Procedure[None]:
+def _compute_ids(
+    session: Session, parent: RequestAttempts, writes: list[UnknownWrite]
+) -> Procedure[None]:
     """Replace the `rows` of each write by their `ids`."""
 
     def post_rows(rows: Sequence[api.RegisterRequest]) -> Procedure[list[str]]:
-        call = Call(session, parent.get_remaining_time(), is_write=True)
+        call = RequestAttempts(session, parent.get_remaining_time(), is_write=True)
         body = encode_body(api.BatchRegisterRequest(list(rows)))
         reply = yield from call.send_request("POST", "/v1/descriptors/ids", body, api.BatchResponse)
         return [result.id for result in reply.results]
@@ -253,7 +269,7 @@ def _compute_ids(session: Session, parent: Call, writes: list[UnknownWrite]) -> 
 
 
 def _cancel_write(
-    session: Session, parent: Call, key: str, write: UnknownWrite, ids: set[str]
+    session: Session, parent: RequestAttempts, key: str, write: UnknownWrite, ids: set[str]
 ) -> Procedure[None]:
     yield from _cancel_ids(session, parent, key, write, ids)
     if not write.ids and write.deleted_source is None:
@@ -261,13 +277,15 @@ def _cancel_write(
 
 
 def _cancel_ids(
-    session: Session, parent: Call, key: str, write: UnknownWrite, ids: set[str]
+    session: Session, parent: RequestAttempts, key: str, write: UnknownWrite, ids: set[str]
 ) -> Procedure[bool]:
     """Remove `ids` from `write`. Return whether it is known to have changed none of them."""
 
     def post_ids(part: Sequence[str]) -> Procedure[list[api.BatchResult]]:
         successes: list[api.BatchResult] = []
-        call = Call(session, parent.get_remaining_time(), is_write=True, idempotency_key=key)
+        call = RequestAttempts(
+            session, parent.get_remaining_time(), is_write=True, idempotency_key=key
+        )
         while True:
             body = encode_body(api.BatchDeleteRequest(list(part)))
             path = "/v1/descriptors/cancel"

@@ -4,8 +4,8 @@ from urllib.parse import urlencode
 
 from topicring.client.effects import Procedure
 from topicring.client.errors import PartialDeletionError
-from topicring.client.retry import URLS_PER_ROUND, Call, RunningWrite, Session
-from topicring.client.settlement import send_attempts, settle_source, track_write
+from topicring.client.retry import URLS_PER_ROUND, RequestAttempts, RunningWrite, Session
+from topicring.client.settlement import cancel_unknown_source_writes, send_attempts, track_write
 from topicring.model import api
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
 from topicring.model.errors import (
@@ -30,8 +30,8 @@ def delete_source(
         validate_publisher(publisher)
         parameters["publisher"] = publisher
     target = f"/v1/descriptors?{urlencode(parameters)}"
-    call = Call(session, timeout, is_write=True)
-    yield from settle_source(session, call, source, kept_key)
+    call = RequestAttempts(session, timeout, is_write=True)
+    yield from cancel_unknown_source_writes(session, call, source, kept_key)
     deleted: list[str] = []
     partial_error: PartialDeletionError | None = None
     untried_url_count = min(len(session.write_urls), URLS_PER_ROUND)
@@ -77,7 +77,7 @@ def delete_source(
 
 
 def _send_deletion(
-    session: Session, call: Call, target: str, source: str, kept_key: bytes | None
+    session: Session, call: RequestAttempts, target: str, source: str, kept_key: bytes | None
 ) -> Procedure[api.SourceDeletionResponse]:
     guard_key = compute_guard_key(parse_request_id(call.idempotency_key), kept_key)
     attempts = call.send_request("DELETE", target, None, api.SourceDeletionResponse)

@@ -127,7 +127,7 @@ class Launcher:
             peers = self._provision_peers(peer_count, [])
             founders = [] if self.state.settings.seeds else peers[:_MAX_FOUNDER_COUNT]
             if founders:
-                self._found_ring(founders, list_bootstrap_flags(options), timeout)
+                self._bootstrap_ring(founders, list_bootstrap_flags(options), timeout)
             self._directory.save_state(self.state)
         except BaseException:
             # No client has seen the token yet, so there is no data to keep. The logs remain.
@@ -164,7 +164,9 @@ class Launcher:
                 arguments = peer.command[len(TOPICRING_COMMAND) :]
                 peer.pid = self._get_fork_server().start_command(arguments, peer.log_file)
 
-    def _found_ring(self, peers: Sequence[ClusterPeer], flags: list[str], timeout: float) -> None:
+    def _bootstrap_ring(
+        self, peers: Sequence[ClusterPeer], flags: list[str], timeout: float
+    ) -> None:
         self._fork_peers(peers)
         wait_until_listening(peers, timeout)
         log_path = self._directory.bootstrap_log_path

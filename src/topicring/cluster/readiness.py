@@ -62,12 +62,12 @@ def wait_until_ready(
 
     if peers:
         _wait_for_each_peer(peers, check_peer, timeout)
-        _wait_until_settled(peers, manifest, timeout)
+        _wait_until_converged(peers, manifest, timeout)
         # A split moves members to a new group, where they must catch up again.
         _wait_for_each_peer(peers, _is_ready, timeout)
 
 
-def is_ring_settled(ring: Ring, peer_names: set[str], manifest: Manifest) -> bool:
+def is_ring_converged(ring: Ring, peer_names: set[str], manifest: Manifest) -> bool:
     """Return whether `ring` lists `peer_names`, with no split, handoff or promotion pending."""
     member_names = {name for entry in ring.ranges for name in entry.voters + entry.learners}
     if not ring.complete or not peer_names.issubset(member_names):
@@ -126,7 +126,7 @@ def _describe_wait(pending: Sequence[ClusterPeer]) -> str:
     return f"waiting for {peer.name} ({reason}){others}"
 
 
-def _wait_until_settled(peers: Sequence[ClusterPeer], manifest: Manifest, timeout: float) -> None:
+def _wait_until_converged(peers: Sequence[ClusterPeer], manifest: Manifest, timeout: float) -> None:
     """Wait until sampled peers agree on a settled ring, for as long as the range count rises."""
     sample = peers[:: -(-len(peers) // _SAMPLED_MAP_COUNT)]
     peer_names = {peer.name for peer in peers}
@@ -137,7 +137,7 @@ def _wait_until_settled(peers: Sequence[ClusterPeer], manifest: Manifest, timeou
             ring = _fetch_body(peer, "/v1/ring", Ring)
             if ring is not None and len(ring.ranges) > highest_range_count:
                 highest_range_count, progress_time = len(ring.ranges), time.monotonic()
-            if ring is None or not is_ring_settled(ring, peer_names, manifest):
+            if ring is None or not is_ring_converged(ring, peer_names, manifest):
                 break
             layouts.append([(entry.start, entry.voters, entry.learners) for entry in ring.ranges])
         else:

@@ -7,7 +7,7 @@ from functools import cached_property
 from topicring.coordinator.admission import Admission
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.landmarks import LandmarkCache
-from topicring.coordinator.leases import ReadClock, WitnessPool
+from topicring.coordinator.leases import ClockSourcePool, ReadClock
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import Interval
@@ -31,7 +31,7 @@ IMMEDIATE_RETRY_COUNT = 3
 MIN_SEARCH_HEDGE_DELAY = 0.01
 MIN_SCAN_HEDGE_DELAY = 0.2
 # A hedge repeats the work, which for a filter may be to index a field.
-MIN_SELECTION_HEDGE_DELAY = 0.06
+MIN_FILTERED_SEARCH_HEDGE_DELAY = 0.06
 MIN_BACKOFF = 0.01
 MAX_BACKOFF = 0.32
 REFRESH_TIMEOUT = 1.0
@@ -63,7 +63,7 @@ class CoordinatorContext:
         self.get_clock_error: Callable[[], float] = lambda: 0.0
         # The negative offsets of the groups whose last reply came from a slower clock.
         self.slow_clock_offsets: dict[GroupId, float] = {}
-        self.witnesses = WitnessPool(runtime, endpoint, read_clock)
+        self.clock_sources = ClockSourcePool(runtime, endpoint, read_clock)
         self.radius_predictor = RadiusPredictor()
         self.replicas = ReplicaSelector(endpoint, self.topology)
         self.landmarks = LandmarkCache(
@@ -71,7 +71,7 @@ class CoordinatorContext:
         )
         self.search_hedge_delay = HedgeDelay(MIN_SEARCH_HEDGE_DELAY)
         self.large_search_hedge_delay = HedgeDelay(MIN_SEARCH_HEDGE_DELAY)
-        self.selection_hedge_delay = HedgeDelay(MIN_SELECTION_HEDGE_DELAY)
+        self.filtered_search_hedge_delay = HedgeDelay(MIN_FILTERED_SEARCH_HEDGE_DELAY)
         self.batch_hedge_delay = HedgeDelay(MIN_SCAN_HEDGE_DELAY)
         self.scan_hedge_delay = HedgeDelay(MIN_SCAN_HEDGE_DELAY)
         self.retry_budget = RetryBudget(runtime.get_time())

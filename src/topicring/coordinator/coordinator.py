@@ -64,7 +64,7 @@ class Coordinator:
         self.charge_rows = QuotaEnforcer(self._context).charge_rows
         self.admission = self._context.admission
         self.retry_budget = self._context.retry_budget
-        self.witnesses = self._context.witnesses
+        self.clock_sources = self._context.clock_sources
         self.landmarks = self._context.landmarks
         self.topology = self._context.topology
 

@@ -285,10 +285,10 @@ class Fanout(Generic[Request, Reply]):
     def _ensure_verifier(self) -> LeaseVerifier[tuple[_Attempt, Reply]]:
         if self._verifier is None:
             self._verifier = LeaseVerifier(
-                self._context.witnesses,
+                self._context.clock_sources,
                 self._hedge_delay.margin,
                 self.contacted_names,
-                self._handle_verdict,
+                self._handle_validity,
             )
         return self._verifier
 
@@ -311,7 +311,7 @@ class Fanout(Generic[Request, Reply]):
                 return
         self._use_result(attempt, result, now)
 
-    def _handle_verdict(self, leased: tuple[_Attempt, Reply], is_valid: bool) -> None:
+    def _handle_validity(self, leased: tuple[_Attempt, Reply], is_valid: bool) -> None:
         attempt, reply = leased
         self._use_result(attempt, reply if is_valid else None, self._context.runtime.get_time())
 

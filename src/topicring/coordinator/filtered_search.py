@@ -282,7 +282,7 @@ class BatchSearch:
             return
         context = self._context
         is_batch = len(self._searches) > 1
-        hedge_delay = context.batch_hedge_delay if is_batch else context.selection_hedge_delay
+        hedge_delay = context.batch_hedge_delay if is_batch else context.filtered_search_hedge_delay
         on_refusal = plan.finish_target if is_batch else None
         self._fanouts.append(
             Fanout(context, plan, hedge_delay, remaining, on_refusal, self._flow.client_id)

@@ -2,7 +2,7 @@
 
 A replica's own clock may have stopped, and so may the coordinator's. A leased reply is therefore
 used only if readings of 3 institutions, all taken after the read arrived, precede its deadline.
-The coordinator has one reading, and each leased reply brings one. *Witnesses* supply the rest.
+The coordinator has one reading, and each leased reply brings one. *Clock sources* supply the rest.
 A host has one clock, so it gives one reading, whichever institutions its peers belong to.
 """
 
@@ -21,11 +21,11 @@ from topicring.raft.core import rules
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
 
-WITNESS_TIMEOUT = 1.0
+CLOCK_SOURCE_TIMEOUT = 1.0
 # From the first late reading, until the read polls the voters instead.
 MAX_READING_DELAY = 0.15
-WITNESS_COUNT = 32  # Besides the nearest peer of each institution.
-# Choosing witnesses visits every link.
+CLOCK_SOURCE_COUNT = 32  # Besides the nearest peer of each institution.
+# Choosing clock sources visits every link.
 SELECTION_INTERVAL = 60.0
 MIN_SELECTION_INTERVAL = 1.0
 # Smaller differences between round-trip times are treated as jitter.
@@ -35,7 +35,7 @@ Item = TypeVar("Item")
 ReadClock = Callable[[], ClockReading | None]
 
 
-class WitnessPool:
+class ClockSourcePool:
     """The nearest linked peers of other institutions, which take turns in the order."""
 
     def __init__(self, runtime: Runtime, endpoint: Endpoint, read_own_clock: ReadClock) -> None:
@@ -46,22 +46,22 @@ class WitnessPool:
         self._selected_at = -math.inf
         self._interval = MIN_SELECTION_INTERVAL
 
-    def get_witnesses(self, now: float) -> list[PeerInfo]:
+    def get_clock_sources(self, now: float) -> list[PeerInfo]:
         if now >= self._selected_at + self._interval:
             self._selected_at = now
-            self._select_witnesses()
+            self._select_clock_sources()
         return self._peers
 
-    def remove_witness(self, peer: PeerInfo) -> None:
+    def remove_clock_source(self, peer: PeerInfo) -> None:
         """Skip `peer`, which was late or gave no reading, until the next selection."""
-        self._set_witnesses([each for each in self._peers if each is not peer])
+        self._set_clock_sources([each for each in self._peers if each is not peer])
 
-    def _set_witnesses(self, peers: list[PeerInfo]) -> None:
+    def _set_clock_sources(self, peers: list[PeerInfo]) -> None:
         has_spares = len({peer.institution for peer in peers}) > CLOCK_QUORUM
         self._peers = peers
         self._interval = SELECTION_INTERVAL if has_spares else MIN_SELECTION_INTERVAL
 
-    def _select_witnesses(self) -> None:
+    def _select_clock_sources(self) -> None:
         endpoint = self.endpoint
         peers = [peer for peer in endpoint.get_connected_peers() if not endpoint.is_suspected(peer)]
         self.runtime.rng.shuffle(peers)  # Spreads the coordinators over equally near peers.
@@ -75,8 +75,10 @@ class WitnessPool:
                 ranks[peer] = is_remote, step_count, counts[peer.institution]
         nearest = sorted(ranks, key=ranks.__getitem__)
         first_peers = {peer.institution: peer for peer in reversed(nearest)}
-        others = [peer for peer in nearest[WITNESS_COUNT:] if peer is first_peers[peer.institution]]
-        self._set_witnesses(nearest[:WITNESS_COUNT] + others)
+        others = [
+            peer for peer in nearest[CLOCK_SOURCE_COUNT:] if peer is first_peers[peer.institution]
+        ]
+        self._set_clock_sources(nearest[:CLOCK_SOURCE_COUNT] + others)
 
     def _estimate_distance(self, peer: PeerInfo) -> tuple[bool, float]:
         round_trip = self.endpoint.get_round_trip(peer)
@@ -87,31 +89,31 @@ class WitnessPool:
 class LeaseVerifier(Generic[Item]):
     """Verifies the leased replies of one read. Create it after the read has arrived.
 
-    Each submitted item gets one call of `handle_verdict(item, is_valid)`, at once or later, unless
+    Each submitted item gets one call of `handle_validity(item, is_valid)`, at once or later, unless
     `close` comes first. A reading that is `hedge_delay` late is also requested from another peer.
     """
 
     def __init__(
         self,
-        pool: WitnessPool,
+        pool: ClockSourcePool,
         hedge_delay: float,
         contacted_names: set[str],
-        handle_verdict: Callable[[Item, bool], None],
+        handle_validity: Callable[[Item, bool], None],
     ) -> None:
         self._pool = pool
         self._hedge_delay = hedge_delay
-        self._contacted_names = contacted_names  # The witnesses are added to it.
-        self._handle_verdict = handle_verdict
+        self._contacted_names = contacted_names  # The clock sources are added to it.
+        self._handle_validity = handle_validity
         self._readings: list[tuple[str, float]] = []
         self._upper_time = math.inf  # Finite once 3 institutions have been read.
         self._institutions: set[str] = set()  # Those that were read, or will be soon.
         self._hosts: set[str] = set()  # Likewise.
         self._read_hosts: set[str] = set()
         self._members: Sequence[Member] = ()  # Of a group that spans enough institutions.
-        self._pending_witnesses: list[PeerInfo] = []
+        self._pending_clock_sources: list[PeerInfo] = []
         self._late_institutions: tuple[str, ...] = ()
         self._fallback_time = math.inf
-        self._expected_at = 0.0  # When the last replica or witness should have answered.
+        self._expected_at = 0.0  # When the last replica or clock source should have answered.
         self._withheld: list[tuple[float, Item]] = []
         self._timer: asyncio.TimerHandle | None = None
         self._is_closed = False
@@ -128,7 +130,7 @@ class LeaseVerifier(Generic[Item]):
         self._expected_at = max(self._expected_at, expected_at)
 
     def request_readings(self) -> None:
-        """Ask witnesses for the readings that the calls so far will not bring."""
+        """Ask clock sources for the readings that the calls so far will not bring."""
         if len(self._institutions) >= CLOCK_QUORUM:
             return
         endpoint, now = self._pool.endpoint, self._pool.runtime.get_time()
@@ -136,30 +138,32 @@ class LeaseVerifier(Generic[Item]):
             self._institutions.add(peer.institution)
             self._hosts.add(peer.host)
             self._contacted_names.add(peer.name)
-            self._pending_witnesses.append(peer)
+            self._pending_clock_sources.append(peer)
             self._expected_at = max(self._expected_at, now + (endpoint.get_round_trip(peer) or 0))
-            endpoint.start_call(peer, READ_CLOCK, None, WITNESS_TIMEOUT, self._handle_result, peer)
+            endpoint.start_call(
+                peer, READ_CLOCK, None, CLOCK_SOURCE_TIMEOUT, self._handle_result, peer
+            )
             if len(self._institutions) >= CLOCK_QUORUM:
                 return
 
     def submit_reply(self, replica: PeerInfo, claim: LeaseClaim, item: Item) -> None:
         if rules.is_before_deadline(self._upper_time, claim.deadline):
-            self._handle_verdict(item, True)
+            self._handle_validity(item, True)
         else:
             self._withheld.append((claim.deadline, item))
             self._add_result(replica, claim.reading)
 
     def close(self) -> None:
         self._is_closed = True
-        self._withheld.clear()  # A verdict may close the verifier.
+        self._withheld.clear()  # The callback may close the verifier.
         self._cancel_timer()
-        del self._handle_verdict  # Breaks the reference cycle with the caller.
+        del self._handle_validity  # Breaks the reference cycle with the caller.
 
     def _iterate_candidates(self, now: float) -> Iterator[PeerInfo]:
         is_suspected = self._pool.endpoint.is_suspected
         # These may need a new link.
         members = (each.peer for each in self._members if not is_suspected(each.peer))
-        peers: Iterable[PeerInfo] = itertools.chain(self._pool.get_witnesses(now), members)
+        peers: Iterable[PeerInfo] = itertools.chain(self._pool.get_clock_sources(now), members)
         if self._late_institutions:  # Their other peers may share the fault.
             peers = sorted(peers, key=lambda peer: peer.institution in self._late_institutions)
         for peer in peers:
@@ -172,14 +176,14 @@ class LeaseVerifier(Generic[Item]):
                 yield peer
 
     def _handle_result(
-        self, witness: PeerInfo, result: ClockReading | TopicringError | None
+        self, clock_source: PeerInfo, result: ClockReading | TopicringError | None
     ) -> None:
-        self._pending_witnesses.remove(witness)
+        self._pending_clock_sources.remove(clock_source)
         reading = result if isinstance(result, ClockReading) else None
         if reading is None:
-            self._pool.remove_witness(witness)
+            self._pool.remove_clock_source(clock_source)
         if not self._is_closed:
-            self._add_result(witness, reading)
+            self._add_result(clock_source, reading)
 
     def _record_reading(self, peer: PeerInfo, reading: ClockReading | None) -> bool:
         """Return whether `reading` counts, and for the institution that `peer` names."""
@@ -204,11 +208,11 @@ class LeaseVerifier(Generic[Item]):
     def _advance_verification(self) -> None:
         if self._upper_time == math.inf:
             self.request_readings()
-            if self._pending_witnesses or len(self._institutions) >= CLOCK_QUORUM:
+            if self._pending_clock_sources or len(self._institutions) >= CLOCK_QUORUM:
                 if self._withheld and self._timer is None:
                     self._arm_timer()
                 return
-        self._give_verdicts()
+        self._report_validity()
 
     def _arm_timer(self) -> None:
         now = self._pool.runtime.get_time()
@@ -217,24 +221,24 @@ class LeaseVerifier(Generic[Item]):
             delay = min(delay, self._fallback_time - now)
         self._timer = asyncio.get_running_loop().call_later(delay, self._handle_timer)
 
-    def _give_verdicts(self) -> None:
+    def _report_validity(self) -> None:
         self._cancel_timer()
         while self._withheld:
             deadline, item = self._withheld.pop(0)
-            self._handle_verdict(item, rules.is_before_deadline(self._upper_time, deadline))
+            self._handle_validity(item, rules.is_before_deadline(self._upper_time, deadline))
 
     def _handle_timer(self) -> None:
         self._timer = None
         self._hedge_delay *= 2
-        for witness in self._pending_witnesses:
-            self._pool.remove_witness(witness)
+        for clock_source in self._pending_clock_sources:
+            self._pool.remove_clock_source(clock_source)
         now = self._pool.runtime.get_time()
         self._fallback_time = min(self._fallback_time, now + MAX_READING_DELAY)
         # In an overload every reading is late, and polls would add to it.
         if now >= self._fallback_time and not self._pool.endpoint.overload.is_lagging():
-            self._give_verdicts()
+            self._report_validity()
             return
-        self._late_institutions += tuple(peer.institution for peer in self._pending_witnesses)
+        self._late_institutions += tuple(peer.institution for peer in self._pending_clock_sources)
         self._institutions = {institution for institution, _ in self._readings}
         self._hosts = self._read_hosts.copy()
         self._advance_verification()

@@ -36,13 +36,13 @@ COUNT_TIMEOUT = 10.0
 UNCHECKED_FRACTION = 0.001
 # Tokens without limits, and deletions, change a count without a charge.
 MAX_COUNT_AGE = 3600.0
-# Any other peer than the first keeper misses most charges.
+# Any other peer than the first quota owner misses most charges.
 MAX_FALLBACK_COUNT_AGE = 60.0
 # Of the quota, and at least one batch: what an account admits while a count is overdue.
 UNCOUNTED_FRACTION = 0.1
 # Bounds the calls that a publisher at its quota causes.
 COUNTED_RANGES_PER_SECOND = 50
-KEEPER_CHECK_INTERVAL = 5.0
+QUOTA_OWNER_CHECK_INTERVAL = 5.0
 
 
 class Charge(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
@@ -58,7 +58,7 @@ class Refund(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
 
     publisher: str
     row_count: int
-    charged_at: float  # By the keeper's monotonic clock.
+    charged_at: float  # By the quota owner's monotonic clock.
 
 
 # Release 0.5.0 sends it to a peer whose record still has protocol version 4.
@@ -67,7 +67,7 @@ CHARGE_ROWS: Method[Charge, bool] = Method(35, Charge, bool, may_forward=True)
 CHARGE_REFUNDABLE_ROWS: Method[Charge, float] = Method(117, Charge, float, may_forward=True)
 REFUND_ROWS: Method[Refund, bool] = Method(118, Refund, bool, may_forward=True)
 
-_Receipt = tuple[PeerInfo, float]  # The keeper, and `Refund.charged_at`.
+_Receipt = tuple[PeerInfo, float]  # The quota owner, and `Refund.charged_at`.
 _ChargeResult = _Receipt | OverloadedError | QuotaExceededError
 
 
@@ -78,7 +78,7 @@ class _Account:
     last_count: int = 0
     replaced_count: int = 0  # The part of `descriptor_count` that the running count replaces.
     refundable_since: float = -math.inf  # A count has replaced the earlier charges.
-    keeper_term: tuple[GroupId, int] | None = None  # Of the first keeper.
+    quota_owner_term: tuple[GroupId, int] | None = None  # Of the first quota owner.
     counted_at: float = -math.inf
     count_started_at: float = -math.inf  # Of the last count, even if it failed.
     uncounted_row_count: int = 0  # Admitted while the count was overdue.
@@ -90,9 +90,9 @@ class QuotaEnforcer:
         self._context = context
         self._accounts: dict[str, _Account] = {}
         self._refused_publishers: set[str] = set()  # Their last charge from here was refused.
-        self._keeper_check: asyncio.Task[None] | None = None
-        self._keeper_indices: dict[str, list[int]] = {}  # Into the routes, by publisher.
-        self._keeper_revision = -1, -1  # Of the range map, for `_keeper_indices`.
+        self._quota_owner_check: asyncio.Task[None] | None = None
+        self._quota_owner_indices: dict[str, list[int]] = {}  # Into the routes, by publisher.
+        self._quota_owner_revision = -1, -1  # Of the range map, for `_quota_owner_indices`.
         context.endpoint.register(CHARGE_ROWS, self._handle_older_charge)
         context.endpoint.register(CHARGE_REFUNDABLE_ROWS, self._apply_charge)
         context.endpoint.register(REFUND_ROWS, self._apply_refund)
@@ -111,10 +111,10 @@ class QuotaEnforcer:
         is_small = charge.row_count <= UNCHECKED_FRACTION * min(charge.quota or math.inf, burst)
         if is_small and charge.publisher not in self._refused_publishers:
             charge.is_admitted = True
-            task = self._context.tasks.spawn(self._settle_charge(charge))
+            task = self._context.tasks.spawn(self._submit_charge(charge))
             return functools.partial(self._refund_rows, charge, task)
         if timeout > 0:
-            task = self._context.tasks.spawn(self._settle_charge(charge))
+            task = self._context.tasks.spawn(self._submit_charge(charge))
             if (await asyncio.wait([task], timeout=timeout))[0]:
                 if isinstance(result := task.result(), TopicringError):
                     raise result
@@ -130,14 +130,14 @@ class QuotaEnforcer:
         async def send_refund() -> None:
             if isinstance(result := await task, TopicringError):
                 return
-            keeper, charged_at = result
+            quota_owner, charged_at = result
             refund = Refund(charge.publisher, row_count, charged_at)
             with contextlib.suppress(TopicringError):  # The next count has the same effect.
-                await self._context.endpoint.call(keeper, REFUND_ROWS, refund, CHARGE_TIMEOUT)
+                await self._context.endpoint.call(quota_owner, REFUND_ROWS, refund, CHARGE_TIMEOUT)
 
         self._context.tasks.spawn(send_refund())
 
-    async def _settle_charge(self, charge: Charge) -> _ChargeResult:
+    async def _submit_charge(self, charge: Charge) -> _ChargeResult:
         try:
             if not (receipt := await self._send_charge(charge)):
                 receipt = self._context.endpoint.local, await self._apply_charge(charge)
@@ -148,35 +148,37 @@ class QuotaEnforcer:
         return receipt
 
     async def _send_charge(self, charge: Charge) -> _Receipt | None:
-        """Return None if no keeper has answered."""
+        """Return None if no quota owner has answered."""
         endpoint = self._context.endpoint
-        keepers = map(RangeRecord.get_leader, self._list_keeper_ranges(charge.publisher))
-        keeper = next((each for each in keepers if each and not endpoint.is_suspected(each)), None)
-        if keeper is None:
+        quota_owners = map(RangeRecord.get_leader, self._list_quota_owner_ranges(charge.publisher))
+        quota_owner = next(
+            (each for each in quota_owners if each and not endpoint.is_suspected(each)), None
+        )
+        if quota_owner is None:
             return None
         try:
-            return keeper, await endpoint.call(
-                keeper, CHARGE_REFUNDABLE_ROWS, charge, CHARGE_TIMEOUT
+            return quota_owner, await endpoint.call(
+                quota_owner, CHARGE_REFUNDABLE_ROWS, charge, CHARGE_TIMEOUT
             )
         except (OverloadedError, QuotaExceededError):
             raise
         except TopicringError:
             return None
 
-    def _list_keeper_ranges(self, publisher: str) -> list[RangeRecord]:
+    def _list_quota_owner_ranges(self, publisher: str) -> list[RangeRecord]:
         range_map, name = self._context.range_map, publisher.encode()
         routes, revision = range_map.routes, (range_map.layout_version, range_map.member_revision)
-        if revision != self._keeper_revision:
-            self._keeper_revision, self._keeper_indices = revision, {}
-        if publisher not in self._keeper_indices:
-            self._keeper_indices[publisher] = heapq.nlargest(
+        if revision != self._quota_owner_revision:
+            self._quota_owner_revision, self._quota_owner_indices = revision, {}
+        if publisher not in self._quota_owner_indices:
+            self._quota_owner_indices[publisher] = heapq.nlargest(
                 2,
                 range(len(routes)),
                 key=lambda index: xxhash.xxh3_64_intdigest(name, routes[index].record.group_id),
             )
-        return [routes[index].record for index in self._keeper_indices[publisher]]
+        return [routes[index].record for index in self._quota_owner_indices[publisher]]
 
-    async def _check_keepers(self) -> None:
+    async def _check_quota_owners(self) -> None:
         """Another group may keep an account only for a while, with no charge arriving here."""
         range_map, revision = self._context.range_map, -1
 
@@ -187,16 +189,16 @@ class QuotaEnforcer:
             await range_map.structure_changed.wait_until(has_changed)
             revision = range_map.structure_revision
             for publisher, account in list(self._accounts.items()):
-                self._check_keeper(account, publisher)
+                self._check_quota_owner(account, publisher)
                 await asyncio.sleep(0)
-            await asyncio.sleep(KEEPER_CHECK_INTERVAL)
+            await asyncio.sleep(QUOTA_OWNER_CHECK_INTERVAL)
 
-    def _check_keeper(self, account: _Account, publisher: str) -> None:
+    def _check_quota_owner(self, account: _Account, publisher: str) -> None:
         """Discard a count from another leader's term: this peer may have missed charges since."""
-        records = self._list_keeper_ranges(publisher)
-        keeper_term = (records[0].group_id, records[0].term) if records else None
-        if keeper_term != account.keeper_term:
-            account.keeper_term = keeper_term
+        records = self._list_quota_owner_ranges(publisher)
+        quota_owner_term = (records[0].group_id, records[0].term) if records else None
+        if quota_owner_term != account.quota_owner_term:
+            account.quota_owner_term = quota_owner_term
             account.counted_at = account.count_started_at = -math.inf
 
     def _apply_refund(self, refund: Refund, _: Sender) -> bool:
@@ -216,8 +218,10 @@ class QuotaEnforcer:
         if (account := self._accounts.get(charge.publisher)) is None:
             account = _Account(refundable_since=self._context.runtime.get_time())
             self._accounts[charge.publisher] = account
-        self._keeper_check = self._keeper_check or self._context.tasks.spawn(self._check_keepers())
-        self._check_keeper(account, charge.publisher)
+        self._quota_owner_check = self._quota_owner_check or self._context.tasks.spawn(
+            self._check_quota_owners()
+        )
+        self._check_quota_owner(account, charge.publisher)
         is_overdue = bool(charge.quota) and not await self._refresh_count(account, charge)
         now = self._context.runtime.get_time()
         refusal = _find_refusal(account, charge, now, is_overdue)
@@ -254,9 +258,13 @@ class QuotaEnforcer:
         age = self._context.runtime.get_time() - account.counted_at
         if age < MAX_FALLBACK_COUNT_AGE:
             return False
-        keeper = next(map(RangeRecord.get_leader, self._list_keeper_ranges(publisher)), None)
+        quota_owner = next(
+            map(RangeRecord.get_leader, self._list_quota_owner_ranges(publisher)), None
+        )
         return (
-            age >= MAX_COUNT_AGE or not keeper or keeper.name != self._context.endpoint.local.name
+            age >= MAX_COUNT_AGE
+            or not quota_owner
+            or quota_owner.name != self._context.endpoint.local.name
         )
 
     async def _count_account(self, account: _Account, publisher: str, start_time: float) -> None:
@@ -264,7 +272,7 @@ class QuotaEnforcer:
             counts = await count_descriptors(self._context, publisher, COUNT_TIMEOUT)
             account.descriptor_count += counts[publisher] - account.replaced_count
             account.last_count, account.refundable_since = counts[publisher], start_time
-            # `_check_keeper` may have reset `count_started_at`. The count then stays overdue.
+            # `_check_quota_owner` may have reset `count_started_at`. The count then stays overdue.
             account.counted_at, account.uncounted_row_count = account.count_started_at, 0
         account.counting = None
 

@@ -63,7 +63,7 @@ class Fence(msgspec.Struct, frozen=True, array_like=True):
     known_generations: tuple[int, ...] | None = None
     restorations: tuple[Restoration, ...] = ()
     owner_names: tuple[str, ...] = ()  # The peers that were to take keys over.
-    is_settlement: bool = False  # It has chosen between the sides of a dispute or of rivals.
+    resolves_conflict: bool = False  # It has chosen between the sides of a dispute or of rivals.
     # The median wall time of the survey. Release 0.5 neither sets nor passes on the rest.
     survey_time: float | None = None
     replaced_ids: tuple[GroupId, ...] = ()  # Serving groups that its grant gives up on purpose.

@@ -44,7 +44,7 @@ class RetentionSpaceError(Exception):
 
 @dataclasses.dataclass
 class _Capture:
-    stored: StoredReplica | None  # None after a failed save: its segments can be read only once.
+    stored: StoredReplica | None  # None after a failed save: its chunks can be read only once.
     interval: Interval
     generation: int
     byte_count: int

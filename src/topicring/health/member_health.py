@@ -27,15 +27,15 @@ DIAL_TIMEOUT = 3.0
 DIAL_BACK_TIMEOUT = 3.5
 # A probe's large packets are lost if it takes this long beyond twice the time of a plain dial.
 LARGE_PACKET_TIMEOUT = 0.75
-WITNESS_COUNT = 3
-FIRST_WITNESS_TIMEOUT = 0.25  # After a symptom, the other witnesses are asked this much later.
+PROBE_PEER_COUNT = 3
+FIRST_PROBE_PEER_TIMEOUT = 0.25  # After a symptom, the other probe peers are asked this much later.
 FIRST_LINK_CHECK_DELAY = 1.0
 MIN_LINK_CHECK_PAUSE = 1.0
 LINK_RECHECK_PERIOD = 5.0
 LINK_CHECK_PERIOD = 120.0
 # A member that was too slow to lead is not handed that role for this long.
 LEADER_IMPAIRMENT_DURATION = 600.0
-# A verdict is logged if it lasts this long, and the same one only once per period.
+# An impairment is logged if it lasts this long, and the same one only once per period.
 WARNING_DELAY = 2.0
 WARNING_PERIOD = 3600.0
 LAG_MEASUREMENT_DURATION = 0.5
@@ -110,20 +110,20 @@ class HealthMonitor:
         self._leader_impairment_expiry = self._runtime.get_time() + LEADER_IMPAIRMENT_DURATION
         self._update_report()
 
-    async def log_verdicts(self) -> None:
+    async def log_impairments(self) -> None:
         log = self._log
         while True:
-            await log.control_changed.wait_until(lambda: log.verdict)
-            verdict = log.verdict
+            await log.control_changed.wait_until(lambda: log.impairment)
+            impairment = log.impairment
             await asyncio.sleep(WARNING_DELAY)
-            if verdict is not None and log.verdict is verdict:
-                self._log_warning(verdict)
+            if impairment is not None and log.impairment is impairment:
+                self._log_warning(impairment)
 
     async def report_lag(self) -> None:
         """Measure when a leader may mistake lag for distance: it is new, or has seen a delay."""
         log = self._log
         while True:
-            observed = log.term, log.verdict
+            observed = log.term, log.impairment
             is_lagging = await measure_lag(self._runtime) > BUSY_LAG
             log.report_lag(is_lagging)
             if is_lagging:
@@ -150,7 +150,7 @@ class HealthMonitor:
 
     async def _wait_for_change(self, observed: tuple[int, Impairment | None]) -> None:
         log = self._log
-        await log.control_changed.wait_until(lambda: (log.term, log.verdict) != observed)
+        await log.control_changed.wait_until(lambda: (log.term, log.impairment) != observed)
 
     async def _check_links(self, is_suspected: bool) -> bool:
         """Return whether the check was conclusive. Several members must agree on a failure."""
@@ -165,14 +165,14 @@ class HealthMonitor:
             return False
         self._runtime.rng.shuffle(peers)
         # The peers of one host share its faults, so each host's first one precedes all others.
-        witnesses = dict.fromkeys([*{peer.host: peer for peer in peers}.values(), *peers])
-        first, *others = list(witnesses)[:WITNESS_COUNT]
-        tasks = [asyncio.create_task(self._ask_witness(first, is_suspected))]
+        probe_peers = dict.fromkeys([*{peer.host: peer for peer in peers}.values(), *peers])
+        first, *others = list(probe_peers)[:PROBE_PEER_COUNT]
+        tasks = [asyncio.create_task(self._ask_probe_peer(first, is_suspected))]
         answers: list[set[Impairment]] = []
         try:
-            await asyncio.wait(tasks, timeout=FIRST_WITNESS_TIMEOUT if is_suspected else None)
+            await asyncio.wait(tasks, timeout=FIRST_PROBE_PEER_TIMEOUT if is_suspected else None)
             if not tasks[0].done() or tasks[0].result() != set():
-                tasks += [asyncio.create_task(self._ask_witness(each, True)) for each in others]
+                tasks += [asyncio.create_task(self._ask_probe_peer(each, True)) for each in others]
             for task in asyncio.as_completed(tasks):
                 if (answer := await task) is None:
                     continue
@@ -187,7 +187,7 @@ class HealthMonitor:
         self._link_impairment = next((each for each in _LINK_FAULTS if each in faults), None)
         return True
 
-    async def _ask_witness(self, peer: PeerInfo, is_suspected: bool) -> set[Impairment] | None:
+    async def _ask_probe_peer(self, peer: PeerInfo, is_suspected: bool) -> set[Impairment] | None:
         """Return the faults that would explain the failed dials; None if `peer` may be down."""
         endpoint, get_time = self._endpoint, self._runtime.get_time
         dial_back = endpoint.call(peer, DIAL_BACK, None, DIAL_BACK_TIMEOUT)

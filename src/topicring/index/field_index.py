@@ -152,8 +152,8 @@ def _retain_index(
     free_bytes = MAX_BYTES_PER_ROW * len(segment.states)
     for name, each in {field: index, **segment.field_indexes}.items():
         byte_count = sum(array.nbytes for array in each)
-        has_room = byte_count <= free_bytes and len(retained) < MAX_INDEX_COUNT
-        if name == field or name in kept_fields or has_room:
+        has_capacity = byte_count <= free_bytes and len(retained) < MAX_INDEX_COUNT
+        if name == field or name in kept_fields or has_capacity:
             retained[name] = each
             free_bytes -= byte_count
     segment.field_indexes = retained

@@ -34,7 +34,7 @@ from topicring.index.rows import (
 )
 from topicring.index.search import create_searcher, search_segments
 from topicring.index.segment import BatchColumns, Segment, count_fixed_bytes, list_columns
-from topicring.index.view import Selection, TableView, warm_up_view
+from topicring.index.view import FilteredHits, TableView, warm_up_view
 from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.descriptor import encode_payload_prefix, encode_source_field
 from topicring.model.keys import are_keys_ascending, count_keys, sort_unique_keys
@@ -69,15 +69,15 @@ class DescriptorTable:
         self._delete_rows, self._is_any_within, self._search_segments = _bind_kernels()
 
     @classmethod
-    def from_segments(cls, manifest: Manifest, segments: Iterable[bytes]) -> "DescriptorTable":
-        """Return a table of the encoded batches that `capture_segments` yielded.
+    def from_chunks(cls, manifest: Manifest, chunks: Iterable[bytes]) -> "DescriptorTable":
+        """Return a table of the encoded batches that `capture_chunks` yielded.
 
         Each run of ascending keys becomes one segment, so no row is indexed or held twice.
         """
         table = cls(manifest)
         run: deque[BatchColumns] = deque()
         last_key, payload_bytes = b"", 0
-        for data in segments:
+        for data in chunks:
             batch = DescriptorBatch.decode(data, manifest.dimensions)
             if not len(batch):
                 continue
@@ -169,17 +169,17 @@ class DescriptorTable:
             return self.search(vector, k, final_radius, interval)
         return hits
 
-    def try_search(self, query: Query, interval: Interval, max_work: int) -> Selection | None:
+    def try_search(self, query: Query, interval: Interval, max_work: int) -> FilteredHits | None:
         """Like `search`, with options. Return None if that takes more than `max_work`."""
         if self._buffer.batches:
             self._flush_buffer()
-        selection = self._create_view(is_frozen=False).try_search(query, interval, max_work)
-        if selection and self.is_any_within(
-            query.vector, self._buffer.vector_data, selection.radius
+        filtered_hits = self._create_view(is_frozen=False).try_search(query, interval, max_work)
+        if filtered_hits and self.is_any_within(
+            query.vector, self._buffer.vector_data, filtered_hits.radius
         ):
             self._flush_buffer()
             return self.try_search(query, interval, max_work)
-        return selection
+        return filtered_hits
 
     def freeze_view(self) -> TableView:
         """Capture the rows now. Any thread may then search them."""
@@ -303,7 +303,7 @@ class DescriptorTable:
             f"rank must be below {self.count_rows(interval)} and not negative, got {rank}"
         )
 
-    def capture_segments(self) -> Iterator[bytes]:
+    def capture_chunks(self) -> Iterator[bytes]:
         """Capture the rows now. Any thread may then iterate over them, as encoded batches."""
         self._flush_buffer()
         captured = [(segment, segment.states.copy()) for segment in self._segments]
@@ -426,7 +426,7 @@ def warm_up_kernels(manifest: Manifest) -> None:
     """Compile or load every kernel of tables and batches, so that none compiles while serving."""
     batch = build_batch(manifest, "publisher", np.ones((1, manifest.dimensions)), ["source"])
     vector = batch.vector_data
-    table = DescriptorTable.from_segments(manifest, [batch.take([0]).encode()])
+    table = DescriptorTable.from_chunks(manifest, [batch.take([0]).encode()])
     table._merge_segments(table._segments)
     table.search(vector, 1, math.inf, KEY_SPACE)
     warm_up_view()

@@ -34,7 +34,7 @@ _set_rows = bind_on_first_call(filtered_search.set_rows)
 _select_hits = bind_on_first_call(filtered_search.select_hits)
 
 
-class Selection(NamedTuple):
+class FilteredHits(NamedTuple):
     encoded_hits: bytes  # MessagePack of the ascending (distance, key, payload).
     radius: float  # No row beyond it could change the hits.
 
@@ -51,7 +51,7 @@ class TableView:
         *,
         is_frozen: bool,
     ) -> None:
-        self.work = 0  # Of all searches so far, in the units of `index.selection`.
+        self.work = 0  # Of all searches so far, in the units of `index.filtered_search`.
         self.is_cancelled = False  # Another thread may set it to end `search` early.
         self._vector_bytes = 4 * dimensions
         self._segments = list(segments)
@@ -61,7 +61,7 @@ class TableView:
         self._missing_fields: list[tuple[Segment, tuple[IndexKey, ...]]] = []
         self._listed_segments: set[int] = set()  # Their few candidates need no mask.
 
-    def try_search(self, query: Query, interval: Interval, max_work: int) -> Selection | None:
+    def try_search(self, query: Query, interval: Interval, max_work: int) -> FilteredHits | None:
         """Return None if this exceeds `max_work`, or if `search` is due to make masks."""
         if len(query.vector) != self._vector_bytes or not 1 <= query.k <= MAX_K:
             raise ValueError(
@@ -86,9 +86,9 @@ class TableView:
         for segment, fields in self._missing_fields:
             segment.missing_fields = fields
             segment.unindexed_work += work
-        return Selection(encoded_hits, radius) if work <= max_work else None
+        return FilteredHits(encoded_hits, radius) if work <= max_work else None
 
-    def search(self, query: Query, interval: Interval) -> Selection:
+    def search(self, query: Query, interval: Interval) -> FilteredHits:
         """Search without a limit. This may build field indexes, which reads every row."""
         self._use_filter(query.filter)
         if self._missing_fields and (

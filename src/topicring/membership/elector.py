@@ -13,7 +13,7 @@ from topicring.protocol.raft_messages import Append, Stamp, VoteRequest
 from topicring.protocol.raft_methods import SEND_MESSAGE, Envelope
 from topicring.protocol.raft_state import WatermarkEvidence
 from topicring.raft.core import rules
-from topicring.raft.core.campaign import build_copyless_vote
+from topicring.raft.core.campaign import build_diskless_vote
 from topicring.raft.core.silence import NewestCandidate
 from topicring.raft.driver.tombstones import TombstoneStore
 from topicring.raft.driver.watermark import decode_watermark
@@ -32,7 +32,7 @@ class _GroupState:
     vote_time: float = -math.inf
 
 
-class CopylessElector:
+class DisklessVoter:
     def __init__(
         self,
         context: ReplicaContext,
@@ -104,7 +104,7 @@ class CopylessElector:
         silence = min(now - group.leader_heard_at, newest.get_silence(request.position, now))
         endpoint = context.endpoint
         watermark = self.read_watermarks().get(group_id, WatermarkEvidence())
-        vote = build_copyless_vote(
+        vote = build_diskless_vote(
             request, endpoint.local, tombstone, context.timing, silence, watermark
         )
         stamp = Stamp(stamp.recovery_id)  # Without a log, this peer has forked from no candidate.

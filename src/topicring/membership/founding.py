@@ -43,7 +43,7 @@ RETRY_DELAY = 0.5
 _RESERVATION_TIMEOUT = 25.0  # Longer than the reservations of an interrupted command last.
 
 
-async def found_ring(
+async def bootstrap_ring(
     runtime: Runtime,
     endpoint: Endpoint,
     addresses: Sequence[str],

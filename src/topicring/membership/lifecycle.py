@@ -13,7 +13,7 @@ from topicring.fencing.fences import FenceSet
 from topicring.fencing.quarantine_store import CopyOrigin, QuarantineStore
 from topicring.fencing.retention import CopyRetention, RetentionSpaceError
 from topicring.gossip.gossip import Gossip
-from topicring.membership.elector import CopylessElector
+from topicring.membership.elector import DisklessVoter
 from topicring.membership.joiner import Joiner
 from topicring.membership.locator import MemberLocator
 from topicring.membership.membership import Membership
@@ -79,7 +79,7 @@ class MembershipLifecycle:
         self._fatal_error: asyncio.Future[TopicringError] = asyncio.Future()
         self._tasks = TaskSet()
         self._changed = Signal()
-        self._elector = CopylessElector(
+        self._elector = DisklessVoter(
             context, self.tombstones, self.lacks_copy, self._handle_invitation
         )
         self._removal: asyncio.Task[bool] | None = None  # Makes way for an invitation.
@@ -445,9 +445,9 @@ class MembershipLifecycle:
         is_redundant = membership.is_copy_redundant
         if is_redundant and not await self.retention.confirm_captured_keys():
             is_redundant, origin = False, CopyOrigin.RETAINED
-        await self._give_up_copy(group_id, is_redundant, notice.position, winner, origin)
+        await self._discard_replica(group_id, is_redundant, notice.position, winner, origin)
 
-    async def _give_up_copy(
+    async def _discard_replica(
         self,
         group_id: GroupId,
         is_redundant: bool,
@@ -483,7 +483,7 @@ class MembershipLifecycle:
                 intervals = self.fences.find_restored_intervals(group_id)
                 self._recovered_intervals = intervals or [replica.state.interval or KEY_SPACE]
             # If the new owner is lost, the next recovery uses the quarantined copy.
-            await self._give_up_copy(group_id, is_redundant=is_empty)
+            await self._discard_replica(group_id, is_redundant=is_empty)
             self._joiner.next_group_id = self._find_recovered_group_id(math.inf)
         else:
             await self._changed.wait_for(lambda: self._recovered_state, RECOVERY_CHECK_PERIOD)
@@ -555,10 +555,10 @@ class MembershipLifecycle:
             state.interval, state.generation = KEY_SPACE, 1
         state.incoming = request.incoming
         identity = Identity(request.ring_id, request.group_id, member_id)
-        segments = list(state.capture_snapshot())
+        chunks = list(state.capture_snapshot())
         try:
             await self._open_replica(
-                await create_founder(self._context.disk, identity, request.members, segments)
+                await create_founder(self._context.disk, identity, request.members, chunks)
             )
         finally:
             self._founding = None

@@ -18,7 +18,7 @@ from topicring.health.member_status import (
 )
 from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.membership.leadership.tasks import LeaderTasks
-from topicring.membership.leadership.transfer import Resigner
+from topicring.membership.leadership.transfer import LeadershipTransfer
 from topicring.membership.locator import MemberLocator
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId
@@ -89,7 +89,7 @@ class Membership:
         self._tasks.spawn(self.fence_check.run())
         self._tasks.spawn(self.liveness.run())
         self._tasks.spawn(self._health.check_links_periodically())
-        self._tasks.spawn(self._health.log_verdicts())
+        self._tasks.spawn(self._health.log_impairments())
         self._tasks.spawn(self._health.report_lag())
         self._tasks.spawn(self._resign_if_starved())
         self._tasks.spawn(self._leave_when_over_limit())
@@ -132,7 +132,7 @@ class Membership:
         """`LeaderTasks` start only after the first commit of a term."""
         context, replica = self._context, self.replica
         reconfigurator = Reconfigurator(context, self._gossip.range_map, replica)
-        await Resigner(context, replica, reconfigurator, self._health).watch_elections()
+        await LeadershipTransfer(context, replica, reconfigurator, self._health).watch_elections()
 
     async def _leave_when_over_limit(self) -> None:
         """Afterwards, the peer joins a range that fits."""

@@ -46,7 +46,7 @@ class Append(_Message, frozen=True, tag=0):
     is_log_start: bool  # The leader has no earlier entries: a mismatch requires a snapshot.
     highest_deadline: float  # Of the group's leases that may not have expired.
     voter_time: float  # The median of the voters' wall clocks.
-    verdict: Impairment | None  # The receiver is not healthy, and has to release its lease.
+    impairment: Impairment | None  # The receiver is not healthy, and has to release its lease.
     incarnation: int  # The receiver's incarnation that `grant` applies to.
     grant: Grant | None
     reported_index: int = 0  # The highest that the receiver has reported as synced in this term.

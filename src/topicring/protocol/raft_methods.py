@@ -37,7 +37,7 @@ class SourceReply(msgspec.Struct, frozen=True, array_like=True):
     size: StateSize
 
 
-class ChunkRequest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+class TransferPartRequest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     group_id: GroupId
     receiver_id: MemberId
     sender_id: MemberId
@@ -50,7 +50,7 @@ class ChunkRequest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_
     max_bytes: int
 
 
-class Chunk(msgspec.Struct, frozen=True, array_like=True):
+class TransferPart(msgspec.Struct, frozen=True, array_like=True):
     point: SnapshotPoint
     data: bytes  # A part of the snapshot, encoded as on disk.
     is_last: bool
@@ -65,9 +65,11 @@ class VoterReport(msgspec.Struct, frozen=True, array_like=True):
 
 SEND_MESSAGE: Method[Envelope, None] = Method(10, Envelope, None)
 SEND_BULK_MESSAGE: Method[Envelope, None] = Method(11, Envelope, None, is_bulk=True)
-FETCH_CHUNK: Method[ChunkRequest, Chunk] = Method(12, ChunkRequest, Chunk, is_bulk=True)
+FETCH_TRANSFER_PART: Method[TransferPartRequest, TransferPart] = Method(
+    12, TransferPartRequest, TransferPart, is_bulk=True
+)
 CHOOSE_SOURCE: Method[SourceRequest, SourceReply] = Method(17, SourceRequest, SourceReply)
-END_TRANSFER: Method[ChunkRequest, None] = Method(18, ChunkRequest, None)
+END_TRANSFER: Method[TransferPartRequest, None] = Method(18, TransferPartRequest, None)
 # From a group and one of its members to the term and index of that member's last entry.
 GET_LAST_POSITION: Method[tuple[GroupId, MemberId], tuple[int, int]] = Method(
     13, tuple[GroupId, MemberId], tuple[int, int]

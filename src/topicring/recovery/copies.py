@@ -19,11 +19,11 @@ from topicring.protocol.method import Sender
 from topicring.raft.core.forks import build_lineage
 from topicring.raft.core.log import EntryLog
 from topicring.recovery.messages import (
-    FETCH_SEGMENT,
+    FETCH_CHUNK,
+    ChunkRequest,
     Import,
     MemberReport,
     RequestSearch,
-    SegmentRequest,
     StateSummary,
 )
 from topicring.replica.context import ReplicaContext
@@ -43,10 +43,10 @@ class CopyReader:
     def __init__(self, context: ReplicaContext, membership: MembershipLifecycle) -> None:
         self._context = context
         self._membership = membership
-        self._exports: dict[SegmentRequest, Iterator[bytes]] = {}  # By the next expected request.
+        self._exports: dict[ChunkRequest, Iterator[bytes]] = {}  # By the next expected request.
         # A read delays the log's writes, and a peer that waits to delete a copy repeats its survey.
         self._reports: dict[object, list[MemberReport]] = {}  # By the state of the quarantine.
-        context.endpoint.register(FETCH_SEGMENT, self._handle_segment_request)
+        context.endpoint.register(FETCH_CHUNK, self._handle_chunk_request)
 
     def get_replica(self) -> Replica | None:
         return self._membership.replica or self._membership.fenced_replica
@@ -124,18 +124,18 @@ class CopyReader:
     async def _replay_log(self, identity: Identity | None) -> tuple[RangeState, dict[bytes, int]]:
         """Return the state after all entries, and its `StateSummary.committed_requests`."""
         manifest, replica = self._context.manifest, self.get_replica()
-        segments: Iterable[bytes]
+        chunks: Iterable[bytes]
         commands: Iterable[tuple[int, DecodedCommand]]
         if identity is None:
             return RangeState(manifest), {}
         if replica and replica.identity == identity:
-            segments, commands = (
+            chunks, commands = (
                 replica.state.capture_snapshot(),
                 [*replica.machine.pending.items()],
             )
             acknowledged_index = replica.log.acknowledged_index
         elif stored := await self._find_copy(identity):
-            segments, commands = stored.snapshot.segments, list_commands(stored, manifest)
+            chunks, commands = stored.snapshot.chunks, list_commands(stored, manifest)
             acknowledged_index = stored.hard_state.acknowledged_index
         else:
             self.clear_reports()
@@ -143,7 +143,7 @@ class CopyReader:
             raise UnavailableError(f"peer {name} has changed its group since the survey")
 
         def build_state() -> tuple[RangeState, dict[bytes, int]]:
-            state, sample = RangeState.decode_snapshot(manifest, segments), None
+            state, sample = RangeState.decode_snapshot(manifest, chunks), None
             for index, command in commands:
                 if sample is None and index > acknowledged_index:
                     sample = _sample_requests(state)
@@ -155,31 +155,31 @@ class CopyReader:
     async def fetch_state(self, source: Import) -> RangeState:
         """Return a state with the rows of `source.interval`."""
         context = self._context
-        segments: list[bytes] = []
+        chunks: list[bytes] = []
         while True:
-            request = SegmentRequest(source.identity, source.interval, len(segments))
-            segment = await context.endpoint.call(source.peer, FETCH_SEGMENT, request, COPY_TIMEOUT)
-            if segment is None:
+            request = ChunkRequest(source.identity, source.interval, len(chunks))
+            chunk = await context.endpoint.call(source.peer, FETCH_CHUNK, request, COPY_TIMEOUT)
+            if chunk is None:
                 return await context.runtime.run_in_worker(
-                    lambda: RangeState.decode_snapshot(context.manifest, segments)
+                    lambda: RangeState.decode_snapshot(context.manifest, chunks)
                 )
-            segments.append(segment)
+            chunks.append(chunk)
 
     def cancel_exports(self) -> None:
         self._exports.clear()
 
-    async def _handle_segment_request(self, request: SegmentRequest, _: Sender) -> bytes | None:
+    async def _handle_chunk_request(self, request: ChunkRequest, _: Sender) -> bytes | None:
         if request.index == 0:
-            segments = await self._export_interval(request.identity, request.interval)
+            chunks = await self._export_interval(request.identity, request.interval)
         elif request in self._exports:
-            segments = self._exports.pop(request)
+            chunks = self._exports.pop(request)
         else:
             raise UnavailableError(f"the transfer of {request.interval} was interrupted")
-        segment = await self._context.runtime.run_in_worker(lambda: next(segments, None))
-        if segment is not None:
-            successor = SegmentRequest(request.identity, request.interval, request.index + 1)
-            self._exports[successor] = segments
-        return segment
+        chunk = await self._context.runtime.run_in_worker(lambda: next(chunks, None))
+        if chunk is not None:
+            successor = ChunkRequest(request.identity, request.interval, request.index + 1)
+            self._exports[successor] = chunks
+        return chunk
 
     async def _export_interval(self, identity: Identity, interval: Interval) -> Iterator[bytes]:
         state = await self.load_state(identity)

@@ -95,7 +95,7 @@ class ImportRequest(TakeoverRequest):
     imports: list[Import]  # Each extends the interval further.
 
 
-class SegmentRequest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+class ChunkRequest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     identity: Identity
     interval: Interval
     index: int
@@ -112,9 +112,9 @@ INSPECT_COPY: Method[Identity, StateSummary] = Method(62, Identity, StateSummary
 TAKE_OVER: Method[TakeoverRequest, bool] = Method(63, TakeoverRequest, bool)
 # The rest need protocol version 5.
 TAKE_OVER_IMPORTS: Method[ImportRequest, bool] = Method(80, ImportRequest, bool)
-# Returns a snapshot's segments, and then None.
-FETCH_SEGMENT: Method[SegmentRequest, bytes | None] = Method(
-    81, SegmentRequest, bytes | None, is_bulk=True
+# Returns a snapshot's chunks, and then None.
+FETCH_CHUNK: Method[ChunkRequest, bytes | None] = Method(
+    81, ChunkRequest, bytes | None, is_bulk=True
 )
 # Returns for each sample whether the member's whole log lacks one of its requests.
 FIND_MISSING_REQUESTS: Method[RequestSearch, list[bool]] = Method(83, RequestSearch, list[bool])

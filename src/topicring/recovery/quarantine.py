@@ -142,7 +142,7 @@ async def summarize_quarantined_copy(
         stored = await load_quarantined_copy(context, name)
         state = await context.runtime.run_in_worker(
             lambda: predict_ownership(
-                RangeState.decode_header(manifest, stored.snapshot.segments),
+                RangeState.decode_header(manifest, stored.snapshot.chunks),
                 list_commands(stored, manifest),
             )
         )

@@ -244,7 +244,7 @@ class _Contest:
         self._fences = [
             fence
             for fence in survey.fences
-            if not (fence.is_settlement and fence.overlaps(part))
+            if not (fence.resolves_conflict and fence.overlaps(part))
             or fence.generation <= newest_generation
         ]
         self._sides = [self._build_side(rejected) for rejected in self._list_rejected_generations()]

@@ -139,7 +139,7 @@ class RecoveryService:
         if replica and replica.log.last_index and not isinstance(request, ImportRequest):
             version = replica.log.latest_configuration.version
         # The new group may lack writes of this replica, if an operator has chosen another copy.
-        is_chosen = request.fence.is_settlement or request.fence.replaced_ids
+        is_chosen = request.fence.resolves_conflict or request.fence.replaced_ids
         keeps_replica = bool(replica and replica.log.last_index) and bool(
             is_chosen or identity != request.identity
         )

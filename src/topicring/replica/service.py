@@ -46,7 +46,7 @@ from topicring.protocol.replica_messages import (
     WriteResult,
 )
 from topicring.replica.context import ReplicaContext
-from topicring.replica.reads.filtered_search import SelectionService
+from topicring.replica.reads.filtered_search import FilteredSearchService
 from topicring.replica.reads.freshness import (
     Pending,
     find_readable_interval,
@@ -79,12 +79,12 @@ class ReplicaService:
         self._overload = context.endpoint.overload
         self._counters = context.counters
         self._landmark_builder = LandmarkBuilder(context)
-        self._selections = SelectionService(context)
+        self._filtered_searches = FilteredSearchService(context)
         self._publisher_counter = PublisherCounter(context.runtime)
         context.endpoint.register(SEARCH, self._handle_search)
-        context.endpoint.register(SELECT, self._handle_selection)
+        context.endpoint.register(SELECT, self._handle_filtered_search)
         context.endpoint.register(
-            SELECT_OR_SKIP, functools.partial(self._handle_selection, may_skip=True)
+            SELECT_OR_SKIP, functools.partial(self._handle_filtered_search, may_skip=True)
         )
         context.endpoint.register(SCAN, self._handle_scan)
         context.endpoint.register(READ_CLOCK, lambda *_: self.read_clock())
@@ -147,7 +147,7 @@ class ReplicaService:
             return SearchReply(interval, hits, self._range_map.get_records(request.interval))
         return SearchReply(None, hits)
 
-    def _handle_selection(
+    def _handle_filtered_search(
         self, request: SelectRequest, sender: Sender, may_skip: bool = False
     ) -> SelectReply | Redirect | Awaitable[SelectReply | Redirect]:
         replica = self.replica
@@ -160,7 +160,7 @@ class ReplicaService:
             # SELECT names no client, so each calling peer counts as one.
             request = ClientSelectRequest(*msgspec.structs.astuple(request))
             request.client_id = xxhash.xxh3_64_intdigest(sender.peer.name.encode())
-        return self._selections.select_hits(replica, request, may_skip)
+        return self._filtered_searches.select_hits(replica, request, may_skip)
 
     def _handle_scan(
         self, request: ScanRequest, _: Sender

@@ -107,7 +107,7 @@ class SpaceMonitor:
         """A record takes its own size, and enlarges the reserve by as much."""
         return 2 * self._machine.state.history.estimate_bytes(scope)[1]
 
-    def check_room(self) -> None:
+    def check_capacity(self) -> None:
         """On the leader, raise unless the voters with room could go on without the others."""
         if not self._report_expiries:
             return
@@ -117,12 +117,12 @@ class SpaceMonitor:
         }
         voters = self._get_voters()
         full_names = [voter.peer.name for voter in self.list_low_space_voters()]
-        room_count = sum(
+        available_voter_count = sum(
             voter.id not in expiries
             and self._log.get_member_health(voter.id).silence < _REPORT_LIFETIME
             for voter in voters
         )
-        if full_names and room_count < max(COPY_COUNT, len(voters) // 2 + 1):
+        if full_names and available_voter_count < max(COPY_COUNT, len(voters) // 2 + 1):
             raise InsufficientStorageError(
                 f"the disks or the memory of {', '.join(full_names)} are nearly full, so their "
                 "range takes no new descriptors; delete some, or have the operators add space"

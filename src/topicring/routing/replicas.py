@@ -1,7 +1,7 @@
 """The choice of a member for a read.
 
 A coordinator calls one peer too rarely to learn whether it is slow, so it keeps no scores. It uses
-the verdict that the group publishes, and the present state of its own links.
+the impairment that the group publishes, and the present state of its own links.
 """
 
 import math

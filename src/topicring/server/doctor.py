@@ -1,4 +1,4 @@
-"""The checks of `topicring doctor`. Other peers, the *witnesses*, test this one from outside."""
+"""The checks of `topicring doctor`. Other peers, the *probe peers*, test this one from outside."""
 
 import asyncio
 import statistics
@@ -10,7 +10,7 @@ from topicring.health.member_health import (
     BUSY_LAG,
     DIAL_BACK_TIMEOUT,
     DIAL_TIMEOUT,
-    WITNESS_COUNT,
+    PROBE_PEER_COUNT,
     measure_lag,
 )
 from topicring.membership.lifecycle import MembershipLifecycle
@@ -30,7 +30,7 @@ from topicring.transport.hello import PROBE_PADDING_BYTES
 
 
 class DialReport(msgspec.Struct, array_like=True):
-    """Why the witness's new connections to the sender failed; None for one that worked."""
+    """Why the probe peer's new connections to the sender failed; None for one that worked."""
 
     small_failure: str | None
     large_failure: str | None
@@ -97,9 +97,13 @@ class Doctor:
         endpoint = self._endpoint
         peers = endpoint.get_connected_peers()
         peers = [peer for peer in peers if peer.host != endpoint.local.host] or peers
-        witnesses = self._runtime.rng.sample(peers, min(WITNESS_COUNT, len(peers)))
-        calls = (endpoint.call(peer, TEST_DIALS, None, 2 * DIAL_BACK_TIMEOUT) for peer in witnesses)
-        results = zip(witnesses, await asyncio.gather(*calls, return_exceptions=True), strict=True)
+        probe_peers = self._runtime.rng.sample(peers, min(PROBE_PEER_COUNT, len(peers)))
+        calls = (
+            endpoint.call(peer, TEST_DIALS, None, 2 * DIAL_BACK_TIMEOUT) for peer in probe_peers
+        )
+        results = zip(
+            probe_peers, await asyncio.gather(*calls, return_exceptions=True), strict=True
+        )
         reports = {peer: result for peer, result in results if isinstance(result, DialReport)}
         if not reports:
             detail = "no peer answers; check --join, DNS and the firewall's outbound rules"
@@ -109,7 +113,7 @@ class Doctor:
                 *(Finding(check, "skipped", "needs another peer") for check in skipped),
             ]
         detail = f"{endpoint.link_count} are open; tested with {_join_names(list(reports))}"
-        if witnesses[0].host == endpoint.local.host:
+        if probe_peers[0].host == endpoint.local.host:
             detail += ", which run on this host, so the results say nothing about its network"
         inbound, large_frames = self._evaluate_dials(reports)
         clock = await self._check_clock(list(reports))
@@ -139,12 +143,12 @@ class Doctor:
             "lower the interface's MTU, or let ICMP 'fragmentation needed' through the firewall",
         )
 
-    async def _check_transfer(self, witnesses: list[PeerInfo], is_upload: bool) -> Finding:
-        """The best rate counts, because a slow witness says nothing about this peer."""
+    async def _check_transfer(self, probe_peers: list[PeerInfo], is_upload: bool) -> Finding:
+        """The best rate counts, because a slow probe peer says nothing about this peer."""
         check, rates = "upload" if is_upload else "download", {}
         # A leader sends each write to every member.
         sufficient_rate = MIN_BYTES_PER_SECOND * (VOTER_COUNT - 1 if is_upload else 1)
-        for peer in witnesses:
+        for peer in probe_peers:
             try:
                 rates[peer] = await self._measure_rate(peer, is_upload)
             except TopicringError:
@@ -177,9 +181,9 @@ class Doctor:
                 return byte_count / max(duration - round_trip, duration / 2)
             byte_count *= 4
 
-    async def _check_clock(self, witnesses: list[PeerInfo]) -> Finding:
+    async def _check_clock(self, probe_peers: list[PeerInfo]) -> Finding:
         runtime, offsets = self._runtime, []
-        for peer in witnesses:
+        for peer in probe_peers:
             sent_at = runtime.get_wall_time()
             try:
                 remote_time = await self._endpoint.call(peer, READ_WALL_TIME, None, DIAL_TIMEOUT)
@@ -236,7 +240,7 @@ class Doctor:
 def _evaluate_failures(
     check: str, failures: dict[PeerInfo, str | None], success: str, remedy: str
 ) -> Finding:
-    """Unless all witnesses fail, the fault may be their own."""
+    """Unless all probe peers fail, the fault may be their own."""
     failed = [peer for peer, failure in failures.items() if failure]
     if not failed:
         return Finding(check, "ok", success)

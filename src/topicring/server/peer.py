@@ -206,7 +206,7 @@ class Peer:
             messages["duplicate_name"] = str(duplicate)
         if replica := self.membership.replica:
             messages["slow_disk"] = replica.log.hang_warning.message
-            if impairment := replica.log.verdict or replica.log.reported_impairment:
+            if impairment := replica.log.impairment or replica.log.reported_impairment:
                 messages[impairment.label] = f"this peer is impaired: {impairment.describe()}"
             messages["damaged_copy"] = replica.log.rewrite_warning.message
             messages["low_disk"] = replica.space.warning.message
@@ -272,8 +272,8 @@ class Peer:
             return obstacle
         if replica.state.interval is None and replica.log.leader:
             return "receiving a range"
-        if verdict := replica.log.verdict:
-            return verdict.describe()
+        if impairment := replica.log.impairment:
+            return impairment.describe()
         if replica.state.interval is None or not replica.log.is_current():
             return "catching up, or the group has no leader"
         if not self.gossip.range_map.is_complete:

@@ -32,7 +32,7 @@ class Identity(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
 class Snapshot:
     point: SnapshotPoint
     # Opaque, a few MiB each at most. May be lazy: iterate once, and off the event loop.
-    segments: Iterable[bytes]
+    chunks: Iterable[bytes]
 
 
 @dataclass(frozen=True)

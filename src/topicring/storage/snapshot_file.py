@@ -35,17 +35,17 @@ class SnapshotFile(msgspec.Struct, frozen=True, array_like=True):
     byte_count: int
 
 
-def encode_segments(label: str, segments: Iterable[bytes]) -> Iterator[bytes]:
-    """Yield one length-prefixed record for each segment."""
+def encode_chunks(label: str, chunks: Iterable[bytes]) -> Iterator[bytes]:
+    """Yield one length-prefixed record for each chunk."""
     compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
-    for number, segment in enumerate(segments):
-        record = encode_record(f"{label} segment {number}", compressor.compress(segment))
+    for number, chunk in enumerate(chunks):
+        record = encode_record(f"{label} segment {number}", compressor.compress(chunk))
         yield _LENGTH.pack(len(record)) + record
 
 
 @dataclass(frozen=True)
-class SegmentFile:
-    """The output of `encode_segments`. Each iteration reads and verifies one segment at a time."""
+class ChunkFile:
+    """The output of `encode_chunks`. Each iteration reads and verifies one chunk at a time."""
 
     label: str
     read_at: ByteReader
@@ -58,15 +58,15 @@ class SegmentFile:
 def write_snapshot(directory: Path, member_id: MemberId, snapshot: Snapshot) -> SnapshotFile:
     path = get_next_numbered_path(directory, _PREFIX)
     write_file(
-        path, encode_segments(_format_label(member_id, snapshot.point), _read_segments(snapshot))
+        path, encode_chunks(_format_label(member_id, snapshot.point), _read_chunks(snapshot))
     )
     return SnapshotFile(path.name, snapshot.point, path.stat().st_size)
 
 
 def read_snapshot(directory: Path, member_id: MemberId, reference: SnapshotFile) -> Snapshot:
-    """Verify every segment now; decompress each one when the caller iterates."""
+    """Verify every chunk now; decompress each one when the caller iterates."""
     payloads = deque(read_snapshot_payloads(directory, member_id, reference))
-    return Snapshot(reference.point, _decompress_segments(payloads))
+    return Snapshot(reference.point, _decompress_chunks(payloads))
 
 
 def read_snapshot_payloads(
@@ -86,15 +86,15 @@ def delete_other_snapshots(directory: Path, current: SnapshotFile) -> None:
             path.unlink()
 
 
-def _read_segments(snapshot: Snapshot) -> Iterator[bytes]:
-    """A caller may repeat a write after an `OSError`, but the segments can be read only once."""
+def _read_chunks(snapshot: Snapshot) -> Iterator[bytes]:
+    """A caller may repeat a write after an `OSError`, but the chunks can be read only once."""
     try:
-        yield from snapshot.segments
+        yield from snapshot.chunks
     except OSError as error:
         raise DiskFailedError(f"cannot encode the snapshot: {error}") from error
 
 
-def _decompress_segments(payloads: deque[memoryview]) -> Iterator[bytes]:
+def _decompress_chunks(payloads: deque[memoryview]) -> Iterator[bytes]:
     decompressor = zstandard.ZstdDecompressor()
     while payloads:
         yield decompressor.decompress(payloads.popleft())

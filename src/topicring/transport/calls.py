@@ -25,7 +25,7 @@ class CallOwner(Protocol):
     def start_probe(self) -> None: ...
 
 
-class Call(msgspec.Struct):
+class PendingCall(msgspec.Struct):
     """Ends with one call of `callback(argument, result)`; the result is a reply or an error."""
 
     method: Method[Any, Any]
@@ -56,7 +56,7 @@ def fail_future(future: asyncio.Future[Any], error: Exception) -> None:
         future.exception()  # A caller may abandon a call; asyncio must not log that.
 
 
-def refuse_request(call: Call | None, reason: str) -> None:
+def refuse_request(call: PendingCall | None, reason: str) -> None:
     """Fail a call that was not sent. A one-way message, which has no `call`, is just dropped."""
     if call is not None:
         call.fail(NotSentError(reason))
@@ -66,7 +66,7 @@ class CallTable:
     """A completed call leaves the timer armed, so steady traffic rearms it once per timeout."""
 
     def __init__(self, runtime: Runtime) -> None:
-        self.calls: dict[int, Call] = {}
+        self.calls: dict[int, PendingCall] = {}
         self._runtime = runtime
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
@@ -77,7 +77,7 @@ class CallTable:
         self._id_block_count += 1
         return self._id_block_count * IDS_PER_LINK % (1 << 64)
 
-    def add_call(self, call_id: int, call: Call, now: float) -> None:
+    def add_call(self, call_id: int, call: PendingCall, now: float) -> None:
         self.calls[call_id] = call
         call.due_time = call.deadline
         if call.method.ends_on_stall:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from topicring.protocol.method import Method
-from topicring.transport.calls import Call, refuse_request
+from topicring.transport.calls import PendingCall, refuse_request
 from topicring.transport.link import MAX_PENDING_CALLS, MAX_QUEUED_BYTES, STALLED_AFTER, Link
 
 MIN_BACKOFF = 0.05
@@ -20,7 +20,7 @@ SIMULTANEOUS_DIAL_WINDOW = 2.0
 class _QueuedRequest:
     method: Method[Any, Any]
     body: bytes
-    call: Call | None
+    call: PendingCall | None
     timer: asyncio.TimerHandle | None
 
 
@@ -61,7 +61,7 @@ class Channel:
             self.link = next((other for other in self.links if not other.is_finishing), None)
 
     def enqueue_request(
-        self, method: Method[Any, Any], body: bytes, call: Call | None, now: float
+        self, method: Method[Any, Any], body: bytes, call: PendingCall | None, now: float
     ) -> None:
         if len(self.queue) >= MAX_PENDING_CALLS or self._queued_bytes > MAX_QUEUED_BYTES:
             refuse_request(call, f"the queue for {self._name} is full")

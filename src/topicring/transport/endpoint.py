@@ -9,7 +9,7 @@ from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo, RingId
 from topicring.protocol.method import Method, Reply, Request, Sender
 from topicring.runtime.environment import Runtime
-from topicring.transport.calls import Call, refuse_request, resolve_future
+from topicring.transport.calls import PendingCall, refuse_request, resolve_future
 from topicring.transport.forwarding import Forwarder
 from topicring.transport.frames import MAX_BODY_BYTES, RING
 from topicring.transport.hello import DuplicateNameError, Hello
@@ -88,7 +88,7 @@ class Endpoint:
         The callback runs exactly once, and never before this method returns. It gets a reply in
         the loop iteration that receives it.
         """
-        call = Call(method, self._get_time() + timeout, callback, argument)
+        call = PendingCall(method, self._get_time() + timeout, callback, argument)
         self._send_request(peer, method, request, call)
 
     def send(self, peer: PeerInfo, method: Method[Request, None], message: Request) -> None:
@@ -276,7 +276,7 @@ class Endpoint:
                 link.fail("one side is revoked")
 
     def _send_request(
-        self, peer: PeerInfo, method: Method[Any, Any], request: object, call: Call | None
+        self, peer: PeerInfo, method: Method[Any, Any], request: object, call: PendingCall | None
     ) -> None:
         body = self._encode_body(request)
         remote = self._remotes.get(peer.name)

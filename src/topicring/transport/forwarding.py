@@ -21,7 +21,7 @@ from topicring.protocol.method import (
     RelayNotSentError,
     Sender,
 )
-from topicring.transport.calls import Call, refuse_request, resolve_future
+from topicring.transport.calls import PendingCall, refuse_request, resolve_future
 from topicring.transport.pool import LinkPool
 
 # One in the sender's group, and one in the target's.
@@ -54,7 +54,7 @@ class Forwarder:
         target: PeerInfo,
         method: Method[Any, Any],
         body: bytes,
-        call: Call | None,
+        call: PendingCall | None,
         relay_count: int = 0,
     ) -> bool:
         """Return False, and do nothing, if `target` must be dialed."""
@@ -68,13 +68,15 @@ class Forwarder:
         pool, timeout = self._pool, None
         if call is not None:
             timeout = RELAYED_TIMEOUT_FRACTION * (call.deadline - pool.runtime.get_time())
-            call = Call(method, call.deadline, self._finish_call, (target.name, relay.name, call))
+            call = PendingCall(
+                method, call.deadline, self._finish_call, (target.name, relay.name, call)
+            )
         forward = Forward(target, method.number, body, timeout, relay_count + 1)
         self.forwarded_count += 1
         pool.send_request(relay, FORWARD, pool.dispatcher.encode_body(forward), call)
         return True
 
-    def _finish_call(self, argument: tuple[str, str, Call], result: object) -> None:
+    def _finish_call(self, argument: tuple[str, str, PendingCall], result: object) -> None:
         pool, (name, relay_name, call) = self._pool, argument
         if relay := pool.remotes.get(relay_name):
             is_delivered = not isinstance(result, CallError)
@@ -92,7 +94,9 @@ class Forwarder:
         method, future, call = self._get_raw_method(forward.method_number), None, None
         if forward.timeout is not None:
             future = asyncio.get_running_loop().create_future()
-            call = Call(method, pool.runtime.get_time() + forward.timeout, _finish_relay, future)
+            call = PendingCall(
+                method, pool.runtime.get_time() + forward.timeout, _finish_relay, future
+            )
         link = pool.get_link(target.name)
         if link is None and self.forward_request(
             target, method, forward.body, call, forward.relay_count

@@ -15,7 +15,13 @@ from topicring.protocol.method import Method, NoReplyError
 from topicring.runtime.environment import Runtime
 from topicring.runtime.overload import OverloadMonitor
 from topicring.transport import frames
-from topicring.transport.calls import IDS_PER_LINK, Call, CallTable, refuse_request, resolve_future
+from topicring.transport.calls import (
+    IDS_PER_LINK,
+    CallTable,
+    PendingCall,
+    refuse_request,
+    resolve_future,
+)
 from topicring.transport.dispatch import Body, Dispatcher
 from topicring.transport.frames import (
     ERROR,
@@ -105,7 +111,7 @@ class Link:
     def get_queued_bytes(self) -> int:
         return self._connection.get_queued_bytes()
 
-    def send_request(self, method: Method[Any, Any], body: bytes, call: Call | None) -> None:
+    def send_request(self, method: Method[Any, Any], body: bytes, call: PendingCall | None) -> None:
         """Start `call`, or send a one-way message if it is None."""
         connection = self._connection
         if (connection.has_backlog and connection.get_queued_bytes() > MAX_QUEUED_BYTES) or (
@@ -233,7 +239,7 @@ class Link:
         for call_id in self._get_pending_calls():
             self._fail_call(call_id, reason)
 
-    def _get_pending_calls(self) -> dict[int, Call]:
+    def _get_pending_calls(self) -> dict[int, PendingCall]:
         calls = self._call_table.calls if self.pending_count else {}
         return {call_id: call for call_id, call in calls.items() if call.owner is self}
 

@@ -12,7 +12,7 @@ from topicring.protocol.method import Method, NotSentError
 from topicring.runtime.environment import Runtime
 from topicring.runtime.overload import OverloadMonitor
 from topicring.runtime.tasks import TaskSet
-from topicring.transport.calls import Call, CallTable, refuse_request
+from topicring.transport.calls import CallTable, PendingCall, refuse_request
 from topicring.transport.channel import Channel
 from topicring.transport.dispatch import Dispatcher
 from topicring.transport.frames import RING
@@ -131,7 +131,7 @@ class LinkPool:
         self.pinned_names = names
 
     def send_request(
-        self, peer: PeerInfo, method: Method[Any, Any], body: bytes, call: Call | None
+        self, peer: PeerInfo, method: Method[Any, Any], body: bytes, call: PendingCall | None
     ) -> None:
         """Send on the open link to `peer`, or else on a new one."""
         remote = self.remotes.get(peer.name)
@@ -141,7 +141,7 @@ class LinkPool:
             self._send_when_connected(peer, method, body, call)
 
     def _send_when_connected(
-        self, peer: PeerInfo, method: Method[Any, Any], body: bytes, call: Call | None
+        self, peer: PeerInfo, method: Method[Any, Any], body: bytes, call: PendingCall | None
     ) -> None:
         if self.negotiator.is_closed:
             refuse_request(call, "the endpoint is closed")

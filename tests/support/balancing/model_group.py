@@ -20,7 +20,7 @@ from topicring.protocol.commands import decode_command
 from topicring.protocol.handoff_messages import STEP_TIMEOUT, HandoffRefusedError
 from topicring.protocol.raft_state import Configuration
 from topicring.raft.driver.log import MemberHealth
-from topicring.replica.handoff.capacity import POLL_ROOM, RoomReply
+from topicring.replica.handoff.capacity import POLL_CAPACITY, CapacityReply
 from topicring.replica.handoff.driver import CANCEL_TIMEOUT, HandoffDriver
 from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
 from topicring.replica.meter import RateMeter
@@ -277,8 +277,8 @@ class ModelHandoffDriver(HandoffDriver):
             if group is None or group.process is None:
                 await asyncio.sleep(timeout)
                 raise UnavailableError("the claimed group has no leader")
-            if method is POLL_ROOM:
-                return RoomReply(len(group.members), [])
+            if method is POLL_CAPACITY:
+                return CapacityReply(len(group.members), [])
             return group.rebalancer.handle_claim(request)
 
         return SimpleNamespace(call=call_group, group_id=participant.group_id)

@@ -47,8 +47,8 @@ class ListMachine:
     def encode_state(self, state):
         return iter(list(state))
 
-    def decode_snapshot(self, segments):
-        return list(segments)
+    def decode_snapshot(self, chunks):
+        return list(chunks)
 
     def install_state(self, state):
         self.commands, self.tracked = state, []
@@ -141,7 +141,7 @@ class Cluster:
         for server in servers:
             await server.start(
                 functools.partial(
-                    create_founder, identity=server.identity, members=members, segments=[b"first"]
+                    create_founder, identity=server.identity, members=members, chunks=[b"first"]
                 )
             )
         await self.wait_until_converged()

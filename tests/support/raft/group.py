@@ -32,7 +32,7 @@ from topicring.protocol.raft_state import (
     WatermarkEvidence,
 )
 from topicring.raft.core import rules
-from topicring.raft.core.campaign import build_copyless_vote
+from topicring.raft.core.campaign import build_diskless_vote
 from topicring.raft.core.errors import IdExpiredError, StateRollbackError
 from topicring.raft.core.forks import ForkGuard, ForkLostError, RivalForkError
 from topicring.raft.core.local import LocalState
@@ -321,7 +321,7 @@ class Server:
     def _handle_without_copy(self, sender_id, message, receiver_id, stamp):
         if isinstance(message, VoteRequest):
             if rules.is_past_tombstone(message.position, stamp.lineage, self.tombstone):
-                vote = build_copyless_vote(
+                vote = build_diskless_vote(
                     message, self.peer, self.tombstone, TIMING, math.inf, self.watermark
                 )
                 self._group.send_message(self, sender_id, vote, Stamp(stamp.recovery_id))

@@ -15,7 +15,7 @@ _BOOTSTRAP_TIMEOUT = 20.0
 _POLL_INTERVAL = 0.0002
 
 
-async def found_ring_with_crashes(exchange, founder_count):
+async def bootstrap_ring_with_crashes(exchange, founder_count):
     rng = exchange.scheduler.create_rng("bootstrap")
     founders = await exchange.start_founders(founder_count)
     # As in the manual, founders may name each other with `--join`. They then need no operator.

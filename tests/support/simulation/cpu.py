@@ -83,9 +83,9 @@ class Processor:
 def charge_table_operations(scheduler):
     """Charge searches, insertions and copies to the process that performs them."""
     search, upsert = DescriptorTable.search, DescriptorTable.upsert
-    capture_segments, from_segments = (
-        DescriptorTable.capture_segments,
-        DescriptorTable.from_segments,
+    capture_chunks, from_chunks = (
+        DescriptorTable.capture_chunks,
+        DescriptorTable.from_chunks,
     )
 
     def charge_and_search(*args, **options):
@@ -97,14 +97,14 @@ def charge_table_operations(scheduler):
         return upsert(table, batch)
 
     def capture_and_charge(table):
-        def iterate_segments(segments, row_count):
+        def iterate_chunks(chunks, row_count):
             scheduler.current_process.charge_operation("copied_row", row_count)
-            yield from segments
+            yield from chunks
 
-        return iterate_segments(capture_segments(table), table.row_count)
+        return iterate_chunks(capture_chunks(table), table.row_count)
 
     def load_and_charge(*args):
-        table = from_segments(*args)
+        table = from_chunks(*args)
         scheduler.current_process.charge_operation("copied_row", table.row_count)
         return table
 
@@ -112,7 +112,7 @@ def charge_table_operations(scheduler):
         DescriptorTable,
         search=charge_and_search,
         upsert=charge_and_upsert,
-        capture_segments=capture_and_charge,
-        from_segments=staticmethod(load_and_charge),
+        capture_chunks=capture_and_charge,
+        from_chunks=staticmethod(load_and_charge),
     ):
         yield

@@ -32,10 +32,10 @@ class DiskImage:
     corrupt_copies: tuple = ()  # Those of them that fail their checksums.
 
     def count_bytes(self):
-        """Return the size of the segments, commands and values, with the quarantined ones."""
+        """Return the size of the chunks, commands and values, with the quarantined ones."""
         size = sum(map(len, self.values.values()))
         for replica in filter(None, (self.replica, *self.quarantined)):
-            size += sum(map(len, replica.snapshot.segments))
+            size += sum(map(len, replica.snapshot.chunks))
             size += sum(len(entry.command) + _ENTRY_OVERHEAD_BYTES for entry in replica.entries)
         return size
 
@@ -128,8 +128,8 @@ class SimulatedDisk:
             if image.replica is None:
                 return None
             snapshot = image.replica.snapshot
-            # An iterator, because the interface permits only one pass over the segments.
-            snapshot = Snapshot(snapshot.point, iter(snapshot.segments))
+            # An iterator, because the interface permits only one pass over the chunks.
+            snapshot = Snapshot(snapshot.point, iter(snapshot.chunks))
             return replace(image.replica, snapshot=snapshot, entries=list(image.replica.entries))
 
         return await self._submit_operation("load", read_replica)
@@ -209,7 +209,7 @@ class SimulatedDisk:
 
     async def save_quarantined(self, stored):
         def write_copy():
-            snapshot = Snapshot(stored.snapshot.point, tuple(map(bytes, stored.snapshot.segments)))
+            snapshot = Snapshot(stored.snapshot.point, tuple(map(bytes, stored.snapshot.chunks)))
             replica = replace(stored, snapshot=snapshot, entries=tuple(stored.entries))
             self._drive.update_image(quarantined=(*self._drive.image.quarantined, replica))
 
@@ -290,13 +290,13 @@ class SimulatedDisk:
         return self._drive.image.replica
 
     def _consume_snapshot(self, snapshot):
-        segments = tuple(bytes(segment) for segment in snapshot.segments)
-        for segment in segments:
+        chunks = tuple(bytes(chunk) for chunk in snapshot.chunks)
+        for chunk in chunks:
             # A snapshot proves that it holds a write only by that write's deduplication record.
             with contextlib.suppress(msgspec.DecodeError):
-                records = msgspec.msgpack.decode(segment, type=dict[bytes, bytes])
+                records = msgspec.msgpack.decode(chunk, type=dict[bytes, bytes])
                 self._record_sync(key + record for key, record in records.items())
-        return Snapshot(snapshot.point, segments)
+        return Snapshot(snapshot.point, chunks)
 
     def _record_sync(self, chunks):
         self._drive.sync_records += [(self._scheduler.now, chunk) for chunk in chunks]

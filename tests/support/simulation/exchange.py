@@ -15,7 +15,7 @@ from tests.support.simulation.network import Fabric, SimulatedNetwork
 from tests.support.simulation.node import Node
 from tests.support.simulation.runtime import SimulatedRuntime
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, KEY_SPACE_START, Interval
-from topicring.membership.founding import found_ring
+from topicring.membership.founding import bootstrap_ring
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import MAX_CLOCK_DRIFT, VOTER_COUNT, Member, PeerInfo, generate_id
@@ -68,7 +68,7 @@ class Exchange:
         self._rng = scheduler.create_rng("exchange")
         self.monitor.handoff_listeners.append(lambda _: self.counters.update(["handoff_steps"]))
 
-    async def found_ring(self, founder_count):
+    async def bootstrap_ring(self, founder_count):
         """Start `founder_count` peers, found the ring on them, and wait until they are ready."""
         await self.run_bootstrap(await self.start_founders(founder_count))
         await self._wait_for_nodes(lambda node: node.is_ready, "is not ready after founding")
@@ -84,7 +84,7 @@ class Exchange:
         host = Host(self.scheduler, name, founders[0].host.region)
         process = host.start_process(name)
         try:
-            await process.run(self._found_ring(process, [node.address for node in founders]))
+            await process.run(self._bootstrap_ring(process, [node.address for node in founders]))
         finally:
             process.kill()
 
@@ -239,7 +239,7 @@ class Exchange:
         state.interval, state.generation = interval, 1
         if rows is not None:
             state.table.upsert(rows)
-        segments = list(state.capture_snapshot())
+        chunks = list(state.capture_snapshot())
         group_id = generate_id(self._rng)
         members = [
             Member(generate_id(self._rng), node.info, is_voter=index < VOTER_COUNT)
@@ -251,12 +251,12 @@ class Exchange:
                 SimulatedDisk(node.drive, process),
                 Identity(ring_id, group_id, member.id),
             )
-            await process.run(create_founder(disk, identity, members, segments))
+            await process.run(create_founder(disk, identity, members, chunks))
             process.kill()
 
-    async def _found_ring(self, process, addresses):
+    async def _bootstrap_ring(self, process, addresses):
         runtime = SimulatedRuntime(process)
         local = PeerInfo(process.name, "", process.host.name, process.host.region)
         endpoint = Endpoint(runtime, SimulatedNetwork(self.fabric, process), local, self.manifest)
-        await found_ring(runtime, endpoint, addresses)
+        await bootstrap_ring(runtime, endpoint, addresses)
         await endpoint.close()

@@ -57,7 +57,7 @@ class RecoveryHarness:
 
     async def start_groups(self, group_count, founder_count=5):
         """Return the nodes of each group, in key order."""
-        await self.exchange.found_ring(founder_count)
+        await self.exchange.bootstrap_ring(founder_count)
         await self.register_rows(200)
         for _ in range(group_count - 1):
             await self.add_group()

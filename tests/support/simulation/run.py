@@ -8,7 +8,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from tests.support.simulation.availability import IsolatedInjector
-from tests.support.simulation.bootstrap import found_ring_with_crashes
+from tests.support.simulation.bootstrap import bootstrap_ring_with_crashes
 from tests.support.simulation.cpu import charge_table_operations
 from tests.support.simulation.exchange import Exchange
 from tests.support.simulation.injector import FaultInjector
@@ -71,9 +71,9 @@ async def start_ring(exchange):
     founder_count = round(scenario.founder_fraction * min(scenario.peer_count, _MAX_FOUNDERS))
     founder_count = max(founder_count, COPY_COUNT)
     if "bootstrap_crash" in scenario.faults:
-        await found_ring_with_crashes(exchange, founder_count)
+        await bootstrap_ring_with_crashes(exchange, founder_count)
     else:
-        await exchange.found_ring(founder_count)
+        await exchange.bootstrap_ring(founder_count)
     for _ in range(scenario.peer_count - founder_count):
         exchange.add_node()
 

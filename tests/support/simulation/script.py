@@ -161,12 +161,12 @@ class Controller:
         request = ScanRequest(Interval(key, increment_key(key)), 1, None, None, timeout)
 
         async def verify_lease(claim):
-            verdict = asyncio.get_running_loop().create_future()
+            impairment = asyncio.get_running_loop().create_future()
             verifier = LeaseVerifier(
-                caller.peer.coordinator.witnesses, 0.05, {node.name}, resolve_future
+                caller.peer.coordinator.clock_sources, 0.05, {node.name}, resolve_future
             )
-            verifier.submit_reply(node.info, claim, verdict)
-            return await verdict
+            verifier.submit_reply(node.info, claim, impairment)
+            return await impairment
 
         async def call_replica():
             """Like a coordinator, check a leased reply, and fall back to a quorum read."""

@@ -1,4 +1,4 @@
-"""The check of leased replies, against scripted replicas and witnesses."""
+"""The check of leased replies, against scripted replicas and clock sources."""
 
 import asyncio
 import itertools
@@ -27,18 +27,18 @@ NOW = 1000.0
 
 
 class LeasedExchange(FakeExchange):
-    """Each peer is an institution of its own name. Witnesses are linked, and hold no range."""
+    """Each peer is an institution of its own name. Clock sources are linked, and hold no range."""
 
-    def __init__(self, witness_count=4, **options):
+    def __init__(self, clock_source_count=4, **options):
         super().__init__(**options)
         self.deadline = NOW + 2
         self.wall_times = {}  # By name; None for a peer that gives no reading.
         self.expired_names = ()  # Their replies carry a deadline that has passed.
-        self.witnesses = [
+        self.clock_sources = [
             PeerInfo(name, f"{name}:1", name, "west", name)
-            for name in (f"witness-{index}" for index in range(witness_count))
+            for name in (f"clock-source-{index}" for index in range(clock_source_count))
         ]
-        self.endpoint.get_connected_peers = lambda: self.witnesses
+        self.endpoint.get_connected_peers = lambda: self.clock_sources
         for record in self.true_map.get_records():
             members = tuple(
                 replace(member, peer=replace(member.peer, institution=member.peer.name))
@@ -65,7 +65,7 @@ class LeasedExchange(FakeExchange):
         assert answer.hits == self.compute_hits(vector, 5) and not answer.missing
         return answer
 
-    def get_witness_names(self):
+    def get_clock_source_names(self):
         return [call.name for call in self.endpoint.calls if call.request is None]
 
     def get_quorum_flags(self):
@@ -86,10 +86,10 @@ class LeasedExchange(FakeExchange):
 
 
 @run_in_virtual_time
-async def test_one_replica_needs_one_witness_in_the_same_round():
+async def test_one_replica_needs_one_clock_source_in_the_same_round():
     exchange = LeasedExchange(range_count=1)
     answer = await exchange.run_query()
-    assert (answer.peers_contacted, len(exchange.get_witness_names())) == (2, 1)
+    assert (answer.peers_contacted, len(exchange.get_clock_source_names())) == (2, 1)
     assert exchange.get_quorum_flags() == [False]
     assert get_elapsed_time() == pytest.approx(0.001, abs=0.0005)
 
@@ -101,7 +101,9 @@ async def test_readings_of_the_first_round_serve_all_later_ones():
         KEY_SPACE_START, 10_000, None, None, 5.0
     )
     assert len(rows) == len(exchange.keys)
-    assert exchange.get_quorum_flags() == [False] * 8 and len(exchange.get_witness_names()) == 1
+    assert (
+        exchange.get_quorum_flags() == [False] * 8 and len(exchange.get_clock_source_names()) == 1
+    )
 
 
 @run_in_virtual_time
@@ -112,11 +114,15 @@ async def test_lease_of_a_later_round_is_checked_against_the_readings_of_the_fir
     assert exchange.get_quorum_flags() == [False] * 8 + [True]
 
 
-@pytest.mark.parametrize("correct_name", ["local", "replica", "witness"])
+@pytest.mark.parametrize("correct_name", ["local", "replica", "clock_source"])
 @run_in_virtual_time
 async def test_one_clock_past_the_deadline_turns_the_read_into_a_quorum_read(correct_name):
-    exchange = LeasedExchange(range_count=1, witness_count=1)
-    names = {"local": ["local"], "replica": exchange.get_names(0), "witness": ["witness-0"]}
+    exchange = LeasedExchange(range_count=1, clock_source_count=1)
+    names = {
+        "local": ["local"],
+        "replica": exchange.get_names(0),
+        "clock_source": ["clock-source-0"],
+    }
     exchange.wall_times = dict.fromkeys(names[correct_name], exchange.deadline)
     await exchange.run_query()
     assert exchange.get_quorum_flags() == [False, True]
@@ -126,39 +132,41 @@ async def test_one_clock_past_the_deadline_turns_the_read_into_a_quorum_read(cor
 @run_in_virtual_time
 async def test_peers_of_one_institution_give_one_reading():
     exchange = LeasedExchange(range_count=1)
-    exchange.witnesses = [
-        replace(peer, institution=LOCAL.institution) for peer in exchange.witnesses
+    exchange.clock_sources = [
+        replace(peer, institution=LOCAL.institution) for peer in exchange.clock_sources
     ]
     await exchange.run_query()
-    [name] = exchange.get_witness_names()
+    [name] = exchange.get_clock_source_names()
     assert name in exchange.get_names(0)
 
 
 @run_in_virtual_time
-async def test_witnesses_replace_withheld_readings():
+async def test_clock_sources_replace_withheld_readings():
     exchange = LeasedExchange(range_count=1)
     exchange.wall_times = dict.fromkeys(["local", *exchange.get_names(0)])
     await exchange.run_query()
-    assert exchange.get_quorum_flags() == [False] and len(exchange.get_witness_names()) == 3
+    assert exchange.get_quorum_flags() == [False] and len(exchange.get_clock_source_names()) == 3
 
 
 @pytest.mark.parametrize("fault", [REFUSED, SILENT])
 @run_in_virtual_time
-async def test_failed_witness_is_replaced_soon_and_not_asked_again(fault):
-    exchange = LeasedExchange(range_count=1, witness_count=8)
+async def test_failed_clock_source_is_replaced_soon_and_not_asked_again(fault):
+    exchange = LeasedExchange(range_count=1, clock_source_count=8)
     coordinator, vector = exchange.create_coordinator(), exchange.get_vector(0)
-    [first, *_] = coordinator.witnesses.get_witnesses(asyncio.get_running_loop().time())
+    [first, *_] = coordinator.clock_sources.get_clock_sources(asyncio.get_running_loop().time())
     exchange.endpoint.faults[first.name] = fault
     for _ in range(3):
         await coordinator.query(vector, 5, 5.0)
-    assert exchange.get_witness_names().count(first.name) == 1
+    assert exchange.get_clock_source_names().count(first.name) == 1
     assert exchange.get_quorum_flags() == [False] * 3 and get_elapsed_time() < 0.05
 
 
 @run_in_virtual_time
 async def test_reply_without_three_readings_is_not_used():
     exchange = LeasedExchange(range_count=1)
-    names = itertools.chain(exchange.get_names(0), (peer.name for peer in exchange.witnesses[1:]))
+    names = itertools.chain(
+        exchange.get_names(0), (peer.name for peer in exchange.clock_sources[1:])
+    )
     exchange.wall_times = dict.fromkeys(names)
     await exchange.run_query()
     assert exchange.get_quorum_flags() == [False, True]
@@ -169,7 +177,7 @@ async def test_lease_is_checked_although_the_record_names_no_lease_mode():
     exchange = LeasedExchange(range_count=1)
     exchange.update_group(0, lease_mode=LeaseMode.QUORUM)
     exchange.gossip.merge_records(exchange.true_map.get_records())
-    exchange.wall_times = {peer.name: NOW + 5 for peer in exchange.witnesses}
+    exchange.wall_times = {peer.name: NOW + 5 for peer in exchange.clock_sources}
     await exchange.run_query()
     assert exchange.get_quorum_flags() == [False, True]
 
@@ -178,13 +186,13 @@ async def test_lease_is_checked_although_the_record_names_no_lease_mode():
 async def test_coordinator_with_quorum_reads_asks_for_no_lease_and_no_clock():
     exchange = LeasedExchange(range_count=1)
     await exchange.run_query(ReadPolicy(uses_quorum_reads=True))
-    assert exchange.get_quorum_flags() == [True] and not exchange.get_witness_names()
+    assert exchange.get_quorum_flags() == [True] and not exchange.get_clock_source_names()
 
 
 @pytest.mark.parametrize("shared_host", ["local", "replica"])
 @run_in_virtual_time
 async def test_peers_on_one_host_give_one_reading(shared_host):
-    exchange = LeasedExchange(range_count=1, witness_count=1)
+    exchange = LeasedExchange(range_count=1, clock_source_count=1)
     [record] = exchange.true_map.get_records()
     members = tuple(
         replace(each, peer=replace(each.peer, host="paused")) for each in record.members
@@ -192,29 +200,29 @@ async def test_peers_on_one_host_give_one_reading(shared_host):
     exchange.update_group(record.group_id, members=members)
     exchange.gossip.merge_records(exchange.true_map.get_records())
     host = LOCAL.host if shared_host == "local" else "paused"
-    exchange.witnesses = [replace(peer, host=host) for peer in exchange.witnesses]
+    exchange.clock_sources = [replace(peer, host=host) for peer in exchange.clock_sources]
     await exchange.run_query()
     assert exchange.get_quorum_flags()[-1]
 
 
 @run_in_virtual_time
-async def test_read_polls_the_voters_instead_of_waiting_for_silent_witnesses():
-    exchange = LeasedExchange(range_count=1, witness_count=2)
+async def test_read_polls_the_voters_instead_of_waiting_for_silent_clock_sources():
+    exchange = LeasedExchange(range_count=1, clock_source_count=2)
     exchange.wall_times = dict.fromkeys(exchange.get_names(0))
-    exchange.endpoint.faults.update({peer.name: SILENT for peer in exchange.witnesses})
+    exchange.endpoint.faults.update({peer.name: SILENT for peer in exchange.clock_sources})
     answer = await exchange.create_coordinator().query(exchange.get_vector(0), 5, 0.5)
     assert not answer.missing and exchange.get_quorum_flags() == [False, True]
 
 
 @run_in_virtual_time
-async def test_late_witness_is_replaced_by_one_of_another_institution():
-    exchange = LeasedExchange(range_count=1, witness_count=20)
-    *silent, distant = exchange.witnesses
-    exchange.witnesses = [replace(peer, institution="silent") for peer in silent]
-    exchange.witnesses.append(replace(distant, region="east"))
+async def test_late_clock_source_is_replaced_by_one_of_another_institution():
+    exchange = LeasedExchange(range_count=1, clock_source_count=20)
+    *silent, distant = exchange.clock_sources
+    exchange.clock_sources = [replace(peer, institution="silent") for peer in silent]
+    exchange.clock_sources.append(replace(distant, region="east"))
     exchange.endpoint.faults.update({peer.name: SILENT for peer in silent})
     await exchange.run_query()
-    assert exchange.get_witness_names()[1:] == [distant.name]
+    assert exchange.get_clock_source_names()[1:] == [distant.name]
 
 
 @run_in_virtual_time

@@ -149,10 +149,10 @@ class TableModel:
     def check_capture(self):
         """Read the previous capture, which the mutations since then must not have changed."""
         segments, expected = self.capture
-        restored = DescriptorTable.from_segments(MANIFEST, segments)
+        restored = DescriptorTable.from_chunks(MANIFEST, segments)
         assert list_rows(restored.scan(KEY_SPACE, 10**6)) == expected
-        self.capture = (self.table.capture_segments(), self.reference.scan())
-        copy = DescriptorTable.from_segments(MANIFEST, self.table.capture_segments())
+        self.capture = (self.table.capture_chunks(), self.reference.scan())
+        copy = DescriptorTable.from_chunks(MANIFEST, self.table.capture_chunks())
         interval = self.choose_interval()
         assert copy.compute_checksum(interval) == self.table.compute_checksum(interval)
 
@@ -239,7 +239,7 @@ def test_buffer_removes_a_vector_whose_bytes_also_span_two_other_vectors():
 
 def test_buffered_row_is_deleted_only_by_its_publisher_and_only_once():
     batch = generate_batch(2)
-    table = DescriptorTable.from_segments(MANIFEST, [batch.encode()])
+    table = DescriptorTable.from_chunks(MANIFEST, [batch.encode()])
     table.upsert(batch.slice(0, 1))
     outcomes = [table.delete(batch.get_key(0), name) for name in ("al", "alice", "alice")]
     assert outcomes == [b"\x02", b"\x00", b"\x01"]
@@ -280,7 +280,7 @@ def test_arbitrary_payloads_and_many_publishers_survive_a_merge():
     payloads += [b"a" * length for length in rng.integers(0, 700, 1000)]
     payloads += [rng.bytes(length) for length in rng.integers(0, 4, 1000)]
     batch = assemble_batch(batch.keys, batch.vectors, payloads[::-1])
-    table = DescriptorTable.from_segments(MANIFEST, [batch.slice(0, 1000).encode()])
+    table = DescriptorTable.from_chunks(MANIFEST, [batch.slice(0, 1000).encode()])
     table.upsert(batch.slice(1000, 3000))
     compact_table(table)
     assert table.scan(KEY_SPACE, 3000).encode() == batch.encode()
@@ -309,7 +309,7 @@ def test_lowest_and_highest_keys_are_stored():
 def test_captured_batches_are_bounded_in_size():
     sources = [f"{row:02000d}" for row in range(1500)]
     table = create_table(build_sorted_batch(MANIFEST, np.ones((1500, 3)), sources))
-    sizes = [len(data) for data in table.capture_segments()]
+    sizes = [len(data) for data in table.capture_chunks()]
     assert max(sizes) <= CAPTURE_BATCH_BYTES < sum(sizes)
 
 
@@ -317,7 +317,7 @@ def test_restore_builds_one_segment_from_each_ascending_run():
     old = generate_batch(6000)
     new = assemble_batch(old.keys, old.vectors, [b"new"] * 6000)
     parts = [old.slice(0, 3000), old.slice(3000, 6000), new.slice(10, 200), new.slice(200, 400)]
-    table = DescriptorTable.from_segments(MANIFEST, (part.encode() for part in parts))
+    table = DescriptorTable.from_chunks(MANIFEST, (part.encode() for part in parts))
     assert [len(segment.states) for segment in table._segments] == [6000, 390]
     expected = list_rows(old)[:10] + list_rows(new)[10:400] + list_rows(old)[400:]
     assert list_rows(table.scan(KEY_SPACE, 10_000)) == expected

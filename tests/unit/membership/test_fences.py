@@ -83,7 +83,7 @@ def test_a_fence_that_an_older_peer_has_shortened_is_the_same_fence():
 def test_dispute_stops_all_owners_of_its_keys_until_a_fence_lists_it():
     fence = Fence(100, (KEY_SPACE,), (1, 2), (), (), 0, (), survey_time=1.0)
     disputed = msgspec.structs.replace(fence, disputes=(Dispute(2, HIGH),))
-    uninformed = Fence(200, (KEY_SPACE,), (), (), (), 100, (100,), is_settlement=True)
+    uninformed = Fence(200, (KEY_SPACE,), (), (), (), 100, (100,), resolves_conflict=True)
     for arrival_order in itertools.permutations([fence, disputed, uninformed]):
         fence_set = create_fence_set(arrival_order)
         assert fence_set.list_disputed_intervals() == [HIGH]

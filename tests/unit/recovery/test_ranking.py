@@ -95,7 +95,11 @@ def test_rivals_that_made_no_takeover_need_no_choice():
 
 
 def test_settlement_that_left_no_copy_does_not_choose_between_written_rivals():
-    fences = [build_fence(300, (200, 100), is_settlement=True), build_fence(200), build_fence(100)]
+    fences = [
+        build_fence(300, (200, 100), resolves_conflict=True),
+        build_fence(200),
+        build_fence(100),
+    ]
     copies = [build_owner_copy("a", 2, 100), build_owner_copy("b", 3, 200)]
     choice = choose_copy(copies, fences)
     assert choice.copy is None and len(choice.rivals) == 2
@@ -217,7 +221,7 @@ def test_longer_log_does_not_win_over_lost_writes(
 
 
 def test_settlement_of_other_keys_is_still_a_rival():
-    settlement = Fence(200, (LOW,), (), (1,), (), 0, (), is_settlement=True)
+    settlement = Fence(200, (LOW,), (), (1,), (), 0, (), resolves_conflict=True)
     choice = choose_copy(
         [build_owner_copy("a", 1, 1), build_owner_copy("b", 2, 100)],
         [settlement, build_fence(100)],
@@ -228,7 +232,11 @@ def test_settlement_of_other_keys_is_still_a_rival():
 
 @pytest.mark.parametrize(("kept_name", "expected_name"), [("b", "b"), ("c", None)])
 def test_group_from_a_settlement_is_on_neither_side(kept_name, expected_name):
-    fences = [build_fence(300, (100, 200), is_settlement=True), build_fence(200), build_fence(100)]
+    fences = [
+        build_fence(300, (100, 200), resolves_conflict=True),
+        build_fence(200),
+        build_fence(100),
+    ]
     holders = [build_owner_copy("a", 2, 200), build_owner_copy("b", 3, 100)]
     state = build_state(LOW, generation=300)
     group = SurveyedGroup(build_report(kept_name, 4, confirmed_state=state), state)

@@ -47,7 +47,10 @@ def recover_copies(copies, generation, choose_rival=None):
     missing = frozenset().union(*(copy.writes for copy in list_sides(copies))) - writes
     discarded = frozenset().union(*(copy.discarded_writes for copy in copies))
     assert choice.rivals or missing <= discarded
-    options = {"restorations": (_build_restoration(choice),), "is_settlement": choice.is_contested}
+    options = {
+        "restorations": (_build_restoration(choice),),
+        "resolves_conflict": choice.is_contested,
+    }
     fence = build_fence(generation, tuple(known), **options)
     return ModelCopy(generation, 0, writes, discarded | missing, (fence, *fences))
 
@@ -89,7 +92,7 @@ def test_chain_of_settlements_discards_no_write_without_an_operator():
             if rng.random() < 0.5:
                 copies = list_sides(rng.sample(groups, rng.randint(1, len(groups))))
             if copy := recover_copies(copies, generation, rng.choice((None, rng.choice))):
-                settlement_count += copy.fences[0].is_settlement
+                settlement_count += copy.fences[0].resolves_conflict
                 groups.append(copy._replace(write_count=rng.randrange(2)))
     assert settlement_count > 1000
 

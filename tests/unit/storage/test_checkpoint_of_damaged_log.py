@@ -63,7 +63,7 @@ async def test_received_snapshot_replaces_a_damaged_log(tmp_path):
         await writer.save_checkpoint(build_snapshot(2))
         await damage_log(disk, tmp_path, zero_pages)
         local.term, expected = 5, build_snapshot(500, term=5)
-        await writer.replace_log(lambda: build_snapshot(500, 5, iter(expected.segments)))
+        await writer.replace_log(lambda: build_snapshot(500, 5, iter(expected.chunks)))
         assert await read_state(disk) == (HardState(5), expected, [])
 
 

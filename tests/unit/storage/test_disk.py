@@ -66,18 +66,18 @@ async def test_append_overtakes_a_snapshot_but_load_does_not(disk):
     await create_replica(disk)
     may_finish = threading.Event()
 
-    def generate_segments():
+    def generate_chunks():
         may_finish.wait()
         yield b"late"
 
-    snapshot = build_snapshot(10, segments=generate_segments())
+    snapshot = build_snapshot(10, chunks=generate_chunks())
     saving = asyncio.create_task(disk.save_snapshot(snapshot, keep_later_entries=True))
     await asyncio.sleep(0)
     await disk.append(HardState(2), build_entries(12, 14))
     assert not saving.done()
     saving.cancel()
     asyncio.get_running_loop().call_later(0.05, may_finish.set)
-    expected = HardState(2), build_snapshot(10, segments=[b"late"]), build_entries(11, 14)
+    expected = HardState(2), build_snapshot(10, chunks=[b"late"]), build_entries(11, 14)
     assert await read_state(disk) == expected
 
 
@@ -122,7 +122,7 @@ async def test_saved_copy_is_quarantined_beside_the_open_replica(disk, tmp_path)
     [name] = await disk.list_quarantined()
     saved, expected = await disk.load_quarantined(name), await disk.load()
     assert (saved.identity, saved.entries) == (expected.identity, expected.entries)
-    assert list(saved.snapshot.segments) == list(expected.snapshot.segments)
+    assert list(saved.snapshot.chunks) == list(expected.snapshot.chunks)
 
 
 async def test_values_and_watermark_persist_and_read_as_absent_if_damaged(tmp_path):

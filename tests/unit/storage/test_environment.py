@@ -134,7 +134,7 @@ async def test_every_operation_waits_for_file_descriptors(tmp_path, monkeypatch,
         return await task
 
     def build_lazy_snapshot(index):
-        return build_snapshot(index, segments=iter(build_snapshot(index).segments))
+        return build_snapshot(index, chunks=iter(build_snapshot(index).chunks))
 
     entries = build_entries(2, 400, size=2000)
     async with open_disk(tmp_path) as disk:

@@ -161,7 +161,7 @@ async def write_past_file_size_limit(directory):
     oversized = random.Random(1).randbytes(2 << 20)
     async with open_disk(directory) as disk:
         expected = await create_replica(disk)
-        snapshot = build_snapshot(5, segments=[oversized])
+        snapshot = build_snapshot(5, chunks=[oversized])
         for write in [
             lambda: disk.write_value("large", oversized),
             lambda: disk.save_snapshot(snapshot, keep_later_entries=True),

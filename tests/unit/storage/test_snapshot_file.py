@@ -8,12 +8,12 @@ from topicring.storage.file_descriptors import retry_without_descriptors
 from topicring.storage.snapshot_file import write_snapshot
 
 
-def test_write_is_not_repeated_with_partly_consumed_segments(tmp_path):
-    def generate_segments():
+def test_write_is_not_repeated_with_partly_consumed_chunks(tmp_path):
+    def generate_chunks():
         yield b"first"
         raise OSError(errno.EMFILE, "Too many open files")
 
-    snapshot = Snapshot(SnapshotPoint(1, 1, Configuration(1, ())), generate_segments())
+    snapshot = Snapshot(SnapshotPoint(1, 1, Configuration(1, ())), generate_chunks())
     with pytest.raises(DiskFailedError):
         retry_without_descriptors(lambda: write_snapshot(tmp_path, 1, snapshot))
     assert not list(tmp_path.iterdir())

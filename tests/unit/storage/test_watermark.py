@@ -181,4 +181,4 @@ async def test_entries_after_the_reusable_index_are_deleted(tmp_path, reusable_i
         assert list(stored.entries) == build_entries(2, reusable_index + 1)
     (tmp_path / "watermark").unlink()
     stored = await start_member(tmp_path, 2)
-    assert (list(stored.snapshot.segments), len(stored.entries)) == ([b"state"], reusable_index - 1)
+    assert (list(stored.snapshot.chunks), len(stored.entries)) == ([b"state"], reusable_index - 1)

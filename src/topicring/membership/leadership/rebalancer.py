@@ -59,7 +59,7 @@ from topicring.protocol.steps import (
     SourcePhase,
 )
 from topicring.replica.context import ReplicaContext
-from topicring.replica.handoff.capacity import check_group_room
+from topicring.replica.handoff.capacity import check_group_capacity
 from topicring.replica.handoff.driver import HandoffDriver
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import Signal, gather_results
@@ -154,17 +154,17 @@ class Rebalancer:
             case Shift(target=target, cut=cut):
                 if edge := self._find_edge(own, cut):
                     with self._record_failure(target):
-                        await self._check_target_room(own, target, edge)
+                        await self._check_target_capacity(own, target, edge)
                         await self._hand_off_edge(own, target, edge)
             case Relocate(target=target):
                 with self._record_failure(target):
-                    await self._check_target_room(own, target, own.interval, needs_all=True)
+                    await self._check_target_capacity(own, target, own.interval, needs_all=True)
                     participant = _build_participant(target)
                     handoff = await self._transfer_edge(own, participant, own.interval)
                 await self._claim_next_range(handoff)
             case Merge(target=target) if not self._is_awaiting_restart(own):
                 with self._record_failure(target):
-                    await self._check_merge_room(own, target)
+                    await self._check_merge_capacity(own, target)
                     await self._hand_off_edge(own, target, own.interval)
             case Split(cut=cut, member_count=member_count):
                 if edge := self._find_edge(own, cut):
@@ -189,7 +189,7 @@ class Rebalancer:
             health.has_closed and health.silence < RESTART_TIMEOUT for health in healths
         )
 
-    async def _check_merge_room(self, own: RangeRecord, target: RangeRecord) -> None:
+    async def _check_merge_capacity(self, own: RangeRecord, target: RangeRecord) -> None:
         """Only peers that can copy the merged range can split it again.
 
         So a merge that can wait for the return of a voter must fit the voters of both groups.
@@ -199,10 +199,10 @@ class Rebalancer:
             for state in self._reconfigurator.get_states()
         )
         if can_wait:
-            await self._check_room(own, _estimate_size(target.load, 1.0), needs_all=True)
-        await self._check_target_room(own, target, own.interval, needs_all=can_wait)
+            await self._check_capacity(own, _estimate_size(target.load, 1.0), needs_all=True)
+        await self._check_target_capacity(own, target, own.interval, needs_all=can_wait)
 
-    async def _check_target_room(
+    async def _check_target_capacity(
         self, own: RangeRecord, target: RangeRecord, edge: Interval, needs_all: bool = False
     ) -> None:
         state = self._replica.state
@@ -214,11 +214,11 @@ class Rebalancer:
         size = StateSize(
             rows.byte_count + encoded, rows.memory_bytes + in_memory, rows.snapshot_bytes + encoded
         )
-        await self._check_room(target, size, needs_all)
+        await self._check_capacity(target, size, needs_all)
 
-    async def _check_room(self, record: RangeRecord, size: StateSize, needs_all: bool) -> None:
+    async def _check_capacity(self, record: RangeRecord, size: StateSize, needs_all: bool) -> None:
         group = self._driver.create_caller(_build_participant(record))
-        await check_group_room(group, size, needs_all)
+        await check_group_capacity(group, size, needs_all)
 
     async def _claim_next_range(self, merge: Handoff) -> None:
         """Return once another handoff has replaced `merge`, or else the group has dissolved."""

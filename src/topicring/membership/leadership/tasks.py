@@ -6,7 +6,7 @@ from topicring.health.member_health import HealthMonitor
 from topicring.membership.leadership.publisher import RecordPublisher
 from topicring.membership.leadership.rebalancer import Rebalancer
 from topicring.membership.leadership.reconfigurator import Reconfigurator
-from topicring.membership.leadership.transfer import Resigner
+from topicring.membership.leadership.transfer import LeadershipTransfer
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.replica.writes.eviction import evict_old_records
@@ -30,11 +30,16 @@ class LeaderTasks:
         self.rebalancer = Rebalancer(
             context, gossip.range_map, replica, self.reconfigurator, self.publisher
         )
-        resigner = Resigner(context, replica, self.reconfigurator, health)
+        leadership_transfer = LeadershipTransfer(context, replica, self.reconfigurator, health)
         self._tasks = TaskSet()
         self._tasks.spawn(self.reconfigurator.probe_while_idle())
-        self._tasks.spawn(resigner.report_saturation())
-        for component in (self.reconfigurator, self.publisher, self.rebalancer, resigner):
+        self._tasks.spawn(leadership_transfer.report_saturation())
+        for component in (
+            self.reconfigurator,
+            self.publisher,
+            self.rebalancer,
+            leadership_transfer,
+        ):
             self._tasks.spawn(component.run())
         self._tasks.spawn(evict_old_records(context.runtime, replica))
 

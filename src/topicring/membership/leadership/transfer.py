@@ -69,7 +69,7 @@ COMPARISON_PAUSE = 3.0
 COMPARISON_LIFETIME = 30.0
 
 
-class Resigner:
+class LeadershipTransfer:
     def __init__(
         self,
         context: ReplicaContext,
@@ -129,7 +129,7 @@ class Resigner:
 
     async def _wait_for_impairment(self) -> Impairment:
         """The urgent symptoms are watched during the slow measurements too."""
-        waits = (self._wait_for_verdict, self._wait_until_unresponsive, self._wait_until_slowest)
+        waits = (self._wait_until_impaired, self._wait_until_unresponsive, self._wait_until_slowest)
         tasks = [asyncio.create_task(wait()) for wait in waits]
         try:
             await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -138,10 +138,10 @@ class Resigner:
             for task in tasks:
                 task.cancel()
 
-    async def _wait_for_verdict(self) -> Impairment:
-        while (verdict := self._log.verdict) is None:
-            await self._log.control_changed.wait_until(lambda: self._log.verdict)
-        return verdict
+    async def _wait_until_impaired(self) -> Impairment:
+        while (impairment := self._log.impairment) is None:
+            await self._log.control_changed.wait_until(lambda: self._log.impairment)
+        return impairment
 
     async def _wait_until_unresponsive(self) -> Impairment:
         while True:

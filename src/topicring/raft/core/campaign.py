@@ -33,7 +33,7 @@ def build_vote(local: LocalState, request: VoteRequest, now: float) -> Vote:
     )
 
 
-def build_copyless_vote(
+def build_diskless_vote(
     request: VoteRequest,
     peer: PeerInfo,
     tombstone: Tombstone,

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from topicring.model.ring import VOTER_COUNT, MemberId
 from topicring.protocol.raft_messages import Status
 from topicring.raft.core import rules
-from topicring.raft.core.group_clock import MAX_TIME_GAP, WITNESS_COUNT
+from topicring.raft.core.group_clock import CLOCK_SOURCE_COUNT, MAX_TIME_GAP
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.progress import MemberClock, Progress
 from topicring.raft.core.tracker import GroupTracker
@@ -26,7 +26,7 @@ class GroupClocks:
         lag = clock.measure_lag(status.group_time, now)
         if lag > MAX_TIME_GAP and follower in self._tracker.voters:
             self._ahead_ids.add(member_id)
-            if len(self._ahead_ids) >= WITNESS_COUNT:
+            if len(self._ahead_ids) >= CLOCK_SOURCE_COUNT:
                 clock.adopt_time(status.group_time, now)
         elif self._ahead_ids:
             self._ahead_ids.discard(member_id)

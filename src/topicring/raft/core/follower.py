@@ -47,8 +47,8 @@ class Follower:
             or (not entries and append.trim_index > log.base_index)
             or (is_sync_awaited and (append.needs_reply or not entries))
             or append.is_low_latency is not local.is_low_latency
-            or append.verdict is not None
-            or local.verdict is not None
+            or append.impairment is not None
+            or local.impairment is not None
             or append.incarnation != local.incarnation
             or append.round < self._round
             or not log.configuration.index <= log.commit_index <= append.commit_index
@@ -105,12 +105,12 @@ class Follower:
         local = self._local
         if self._leader_id is not None:
             local.record_delay(now - local.leader_heard_at - local.heartbeat_interval, now)
-        elif local.verdict or local.reported_impairment:
+        elif local.impairment or local.reported_impairment:
             local.lease.release()  # A leader that has resigned would delay its successor's commits.
         self._leader_id = leader_id
         local.leader_heard_at = now
         local.set_low_latency(append.is_low_latency)
-        local.verdict = append.verdict
+        local.impairment = append.impairment
         if append.round >= self._round:
             self._record_round(append, now)
         if append.needs_reply:
@@ -151,7 +151,7 @@ class Follower:
         if grant is not None and grant != local.lease.active_grant:
             local.lease.add_grant(grant, self._match_index)
         local.lease.activate_grants(self._match_index)
-        if append.verdict is not None:
+        if append.impairment is not None:
             self._release_lease(append.grant, now)
 
     def handle_snapshot(self, now: float) -> None:

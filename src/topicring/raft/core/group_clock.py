@@ -19,7 +19,7 @@ from collections.abc import Iterable
 from topicring.raft.core.errors import IdExpiredError
 
 MAX_TIME_GAP = 15.0
-WITNESS_COUNT = 2  # One fast monotonic clock must not expire the other ids.
+CLOCK_SOURCE_COUNT = 2  # One fast monotonic clock must not expire the other ids.
 
 
 class GroupClock:
@@ -48,5 +48,5 @@ class GroupClock:
 
     def adopt_quorum_time(self, offsets: Iterable[float], now: float) -> None:
         """Follow the second highest of a quorum's clocks, given as offsets from the local one."""
-        if highest := sorted(offsets)[-WITNESS_COUNT:]:
+        if highest := sorted(offsets)[-CLOCK_SOURCE_COUNT:]:
             self.adopt_time(now + highest[0], now, is_timely=True)

@@ -38,7 +38,9 @@ class HealthEvaluator:
         if self._is_catching_up(progress):
             return Impairment.CATCHING_UP
         monitor = progress.monitor
-        return monitor.verdict or (Impairment.SLOW_APPENDS if monitor.is_append_late(now) else None)
+        return monitor.impairment or (
+            Impairment.SLOW_APPENDS if monitor.is_append_late(now) else None
+        )
 
     def record_majority(self, index: int, now: float) -> None:
         if index > self._majority_index:
@@ -62,8 +64,8 @@ class HealthEvaluator:
         delays = [each.monitor.get_added_delay() for each in self._tracker.followers.values()]
         return statistics.median_low(delays) if delays else 0.0
 
-    def update_verdicts(self, now: float) -> None:
-        """Call before each heartbeat, which tells each member its verdict."""
+    def update_impairments(self, now: float) -> None:
+        """Call before each heartbeat, which tells each member its impairment."""
         local, tracker = self._local, self._tracker
         tracker.own.monitor.reported_impairment = local.reported_impairment
         members = [tracker.own, *tracker.followers.values()]
@@ -74,18 +76,18 @@ class HealthEvaluator:
             faults[progress] = self._find_fault(progress, now)
         reachable = [progress for progress in members if tracker.is_reachable(progress, now)]
         is_minority = 2 * sum(faults[each] is not None for each in reachable) < len(reachable)
-        # Witnesses have confirmed a link fault, which can also make all other members seem late.
+        # Probe peers have confirmed a link fault, which can also make all other members seem late.
         hosts = {each.member.peer.host for each in reachable}
         faulty_hosts = {each.member.peer.host for each in reachable if each.monitor.link_fault}
         for progress in members:
-            verdict = faults[progress] if is_minority else None
+            impairment = faults[progress] if is_minority else None
             if 2 * len(faulty_hosts) < len(hosts) or len(faulty_hosts) == 1 < len(hosts):
-                verdict = verdict or progress.monitor.link_fault
-            if verdict is Impairment.SLOW_APPENDS and now < self.general_overload_end:
-                verdict = None
-            is_impaired = verdict is not None or self._is_catching_up(progress)
-            progress.monitor.record_verdict(verdict, is_impaired, now)
-        local.verdict = tracker.own.monitor.verdict
+                impairment = impairment or progress.monitor.link_fault
+            if impairment is Impairment.SLOW_APPENDS and now < self.general_overload_end:
+                impairment = None
+            is_impaired = impairment is not None or self._is_catching_up(progress)
+            progress.monitor.record_impairment(impairment, is_impaired, now)
+        local.impairment = tracker.own.monitor.impairment
 
     def _update_allowances(self) -> None:
         own, followers = self._tracker.own, self._tracker.followers.values()

@@ -189,7 +189,7 @@ class Leader:
         has_synced = self._record_indices(follower, status, now)
         if report is not previous_report and report and not report.affects_only_leaders:
             # Before it gets another lease, and before a large entry blocks its link.
-            self.health.update_verdicts(now)
+            self.health.update_impairments(now)
             self.schedule_heartbeat(member_id)
         self.clocks.record_status(follower, status, now)
         self.grants.add_request(follower, status.request, self._sender.round + 1, now)
@@ -462,7 +462,7 @@ class Leader:
             self.schedule_heartbeat(follower.member.id)
 
     def _begin_interval(self, now: float) -> None:
-        self.health.update_verdicts(now)
+        self.health.update_impairments(now)
         followers = self._heartbeats.begin_interval(self._needs_broadcast, now)
         self._schedule_periodic_heartbeats(followers, now)
         self.grants.expire_deadlines(now)

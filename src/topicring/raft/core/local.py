@@ -87,7 +87,7 @@ class LocalState:
         self.highest_deadline = math.inf
         self.voter_time = 0.0
         self.clock_offset = 0.0  # How far the local wall clock was ahead of `voter_time`.
-        self.verdict: Impairment | None = None  # The last leader's, on this member.
+        self.impairment: Impairment | None = None  # The last leader's, on this member.
         self.reported_impairment: Impairment | None = None  # What this member has found itself.
         self.is_lagging = False
         self.is_suspended = False  # It follows and votes, but neither leads nor polls for reads.
@@ -179,7 +179,7 @@ class LocalState:
     def get_election_delay(self, now: float) -> float:
         """Return the seconds to add to the election timeout."""
         allowance = self._allowance.get_value(now)
-        if self.verdict or self.reported_impairment:
+        if self.impairment or self.reported_impairment:
             return allowance + 2 * self.timing.election_timeout  # Any healthy voter goes first.
         if self.peer.avoids_voting:
             return allowance + self.timing.election_timeout

@@ -24,7 +24,7 @@ _SLOW_ABOVE_SCORE = 3.0
 _TIMELY_BELOW_SCORE = 1.0
 # A disk counts as slow for this long after an overdue sync, so that it is not timely between two.
 _SLOW_DISK_DURATION = 5.0
-_LASTING_VERDICT = 5.0
+_LASTING_IMPAIRMENT = 5.0
 
 
 class ProgressMonitor:
@@ -34,9 +34,9 @@ class ProgressMonitor:
         self.reported_impairment: Impairment | None = None
         self.is_lagging = False
         self.write_age = 0.0
-        self.verdict: Impairment | None = None
+        self.impairment: Impairment | None = None
         self.impaired_since = math.inf
-        self.probation_start = -math.inf  # The last time at which it had a lasting verdict.
+        self.probation_start = -math.inf  # The last time at which it had a lasting impairment.
         self._round_trips: deque[float] = deque(maxlen=_ROUND_TRIP_SAMPLE_COUNT)
         self.distance = _MAX_ROUND_TRIP
         self._least_round_trips = [math.inf, math.inf]
@@ -109,10 +109,12 @@ class ProgressMonitor:
     def is_disk_slow(self, now: float) -> bool:
         return now < self._slow_disk_until
 
-    def record_verdict(self, verdict: Impairment | None, is_impaired: bool, now: float) -> None:
-        self.verdict = verdict
+    def record_impairment(
+        self, impairment: Impairment | None, is_impaired: bool, now: float
+    ) -> None:
+        self.impairment = impairment
         self.impaired_since = min(self.impaired_since, now) if is_impaired else math.inf
-        if verdict is not None and now - self.impaired_since > _LASTING_VERDICT:
+        if impairment is not None and now - self.impaired_since > _LASTING_IMPAIRMENT:
             self.probation_start = now
 
     def _is_still_slow(self, now: float) -> bool:

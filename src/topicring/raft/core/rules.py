@@ -125,7 +125,7 @@ def can_elect_automatically(
     slots = _list_trusted_slots(configuration, electors, DiskTrust.CONTINUED)
     return (
         has_all_electors(configuration, electors)
-        and has_vouching_electors(configuration, position, electors)
+        and has_log_evidence(configuration, position, electors)
         and all(_has_most_slots(slots, slot_ids) for slot_ids in list_small_sets(configuration))
     )
 
@@ -198,7 +198,7 @@ def may_lack_entries(position: Position, lost_position: Position, candidate: Pos
     return position == (0, 0) or lost_position > candidate
 
 
-def has_vouching_electors(
+def has_log_evidence(
     configuration: Configuration, position: Position, electors: Mapping[str, ElectorEvidence]
 ) -> bool:
     """Every majority needs an elector that vouches for having synced nothing after `position`.
@@ -209,7 +209,7 @@ def has_vouching_electors(
     if sum(elector.may_lack_entries for elector in electors.values()) > MAX_LOSSY_ELECTORS:
         return False
     voter_ids = configuration.get_voter_ids()
-    vouching_ids = {
+    evidence_ids = {
         slot.id
         for slot in configuration.get_slots()
         if (elector := electors.get(slot.peer.name))
@@ -220,7 +220,7 @@ def has_vouching_electors(
         )
     }
     return all(
-        2 * len(vouching_ids.intersection(slot_ids)) >= len(slot_ids)
+        2 * len(evidence_ids.intersection(slot_ids)) >= len(slot_ids)
         for slot_ids in configuration.get_voter_sets()
     )
 

@@ -166,7 +166,7 @@ class AppendSender:
             is_log_start=not batch.entries and self.needs_snapshot(follower),
             highest_deadline=local.highest_deadline,
             voter_time=local.voter_time,
-            verdict=follower.monitor.verdict,
+            impairment=follower.monitor.impairment,
             incarnation=follower.incarnation,
             grant=follower.grant,
             reported_index=max(follower.synced_index, follower.earlier_synced_index),

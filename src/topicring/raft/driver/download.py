@@ -9,20 +9,25 @@ import msgspec
 
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError
 from topicring.model.ring import MemberId, PeerInfo, generate_id
-from topicring.protocol.raft_methods import CHOOSE_SOURCE, END_TRANSFER, ChunkRequest, SourceRequest
+from topicring.protocol.raft_methods import (
+    CHOOSE_SOURCE,
+    END_TRANSFER,
+    SourceRequest,
+    TransferPartRequest,
+)
 from topicring.raft.core.local import LocalState
 from topicring.raft.driver.messenger import Messenger
 from topicring.raft.driver.transfer import (
     MAX_FIRST_STALL_TIMEOUT,
-    MIN_CHUNK_BYTES,
+    MIN_PART_BYTES,
     MIN_STALL_TIMEOUT,
-    fetch_chunks,
+    fetch_parts,
     format_transfer_label,
 )
 from topicring.runtime.diagnostics import ActiveWarning, format_bytes
 from topicring.runtime.environment import Runtime
 from topicring.storage.disk import Disk, DiskFailedError, Snapshot, Spool
-from topicring.storage.snapshot_file import SegmentFile
+from topicring.storage.snapshot_file import ChunkFile
 
 logger = logging.getLogger(__name__)
 
@@ -62,7 +67,7 @@ class SnapshotDownloader:
         self._failing_since = math.inf
 
     async def download_snapshot(self, spool: Spool, replaced_memory_bytes: int) -> Snapshot | None:
-        """Make one attempt. The segments are read from `spool`, and may be iterated repeatedly."""
+        """Make one attempt. The chunks are read from `spool`, and may be iterated repeatedly."""
         await self._wait_after_crashes()
         try:
             return await self._fetch_snapshot(spool, replaced_memory_bytes)
@@ -134,7 +139,7 @@ class SnapshotDownloader:
             await asyncio.sleep(_CAPACITY_RETRY_DELAY)
             return None
         self._avoided_ids.append(source.id)  # Until an install succeeds.
-        first_request = ChunkRequest(
+        first_request = TransferPartRequest(
             group_id=identity.group_id,
             receiver_id=source.id,
             sender_id=identity.member_id,
@@ -143,25 +148,23 @@ class SnapshotDownloader:
             leader_id=leader_id,
             min_index=reply.min_index,
             offset=0,
-            max_bytes=MIN_CHUNK_BYTES,
+            max_bytes=MIN_PART_BYTES,
         )
         peer = self._messenger.get_peer(source.id) or source.peer
-        snapshot = await self._receive_chunks(spool, peer, first_request)
+        snapshot = await self._receive_parts(spool, peer, first_request)
         if self._installs and reply.size.memory_bytes >= MIN_RECORDED_MEMORY_BYTES:
             await self._save_installs(_UnfinishedInstalls(self._installs.count + 1, memory_bytes))
         return snapshot
 
-    async def _receive_chunks(
-        self, spool: Spool, source: PeerInfo, request: ChunkRequest
+    async def _receive_parts(
+        self, spool: Spool, source: PeerInfo, request: TransferPartRequest
     ) -> Snapshot:
         runtime, endpoint = self._runtime, self._messenger.endpoint
         started_at, byte_count = runtime.get_time(), 0
         try:
-            async for chunk in fetch_chunks(
-                runtime, endpoint, source, request, self._stall_timeout
-            ):
-                await spool.append(chunk.data)
-                byte_count += len(chunk.data)
+            async for part in fetch_parts(runtime, endpoint, source, request, self._stall_timeout):
+                await spool.append(part.data)
+                byte_count += len(part.data)
                 if (elapsed := runtime.get_time() - started_at) >= _WARNING_DELAY:
                     self.warning.set(
                         f"the range's snapshot arrives from {source.name} at only "
@@ -175,7 +178,7 @@ class SnapshotDownloader:
         finally:
             endpoint.send(source, END_TRANSFER, request)
         label = format_transfer_label(request.transfer_id)
-        return Snapshot(chunk.point, SegmentFile(label, spool.read_at, byte_count))
+        return Snapshot(part.point, ChunkFile(label, spool.read_at, byte_count))
 
     def _get_peer(self, member_id: MemberId) -> PeerInfo:
         if (peer := self._messenger.get_peer(member_id)) is None:

@@ -433,7 +433,7 @@ class Driver:
 
     def _notify_waiters(self) -> None:
         local, leader, applier = self._local, self._node.leader, self._applier
-        role = (local.term, local.leader_id, leader and leader.successor_id, local.verdict)
+        role = (local.term, local.leader_id, leader and leader.successor_id, local.impairment)
         # A truncation always changes the term of the last entry.
         state = (applier.applied_index, self._log.last_term, role)
         if state != self._notified_state:

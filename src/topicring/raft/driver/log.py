@@ -188,9 +188,9 @@ class ReplicatedLog(Driver):
             self._messenger.spread_lineage(lineage, receivers)
 
     @property
-    def verdict(self) -> Impairment | None:
+    def impairment(self) -> Impairment | None:
         """Why the leader holds this member to be unhealthy. `control_changed` signals a change."""
-        return self._local.verdict
+        return self._local.impairment
 
     @property
     def reported_impairment(self) -> Impairment | None:
@@ -206,7 +206,7 @@ class ReplicatedLog(Driver):
         self._local.is_lagging = is_lagging
 
     def assume_general_overload(self, end_time: float) -> None:
-        """On the leader, give no verdict for late appends until `end_time`."""
+        """On the leader, assign no impairment for late appends until `end_time`."""
         if self._node.leader is not None:
             self._node.leader.health.general_overload_end = end_time
 

@@ -33,8 +33,8 @@ class StateMachine(Protocol[State]):
     def encode_state(self, state: State) -> Iterator[bytes]:
         """Like `capture_snapshot`, for a state that is not installed yet."""
 
-    def decode_snapshot(self, segments: Iterable[bytes]) -> State:
-        """Build a state, in a worker thread. No segments give the state of a new learner."""
+    def decode_snapshot(self, chunks: Iterable[bytes]) -> State:
+        """Build a state, in a worker thread. No chunks give the state of a new learner."""
 
     def install_state(self, state: State) -> None:
         """Replace the applied state, and forget all tracked entries."""

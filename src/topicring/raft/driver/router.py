@@ -9,17 +9,17 @@ from topicring.protocol.method import Sender
 from topicring.protocol.raft_methods import (
     CHOOSE_SOURCE,
     END_TRANSFER,
-    FETCH_CHUNK,
+    FETCH_TRANSFER_PART,
     GET_LAST_POSITION,
     GET_VOTER_REPORT,
     POLL_VOTER,
     SEND_BULK_MESSAGE,
     SEND_MESSAGE,
-    Chunk,
-    ChunkRequest,
     Envelope,
     SourceReply,
     SourceRequest,
+    TransferPart,
+    TransferPartRequest,
     VoterReport,
 )
 from topicring.raft.driver.transfer import SnapshotSource
@@ -49,7 +49,7 @@ class LogRouter:
         endpoint.register(SEND_MESSAGE, self._route_envelope)
         endpoint.register(SEND_BULK_MESSAGE, self._route_envelope)
         endpoint.register(CHOOSE_SOURCE, self._route_source_request)
-        endpoint.register(FETCH_CHUNK, self._route_chunk_request)
+        endpoint.register(FETCH_TRANSFER_PART, self._route_part_request)
         endpoint.register(END_TRANSFER, self._route_end_of_transfer)
         endpoint.register(POLL_VOTER, lambda ids, _: self._get_receiver(*ids).handle_poll())
         endpoint.register(
@@ -72,16 +72,18 @@ class LogRouter:
         else:
             self.handle_unrouted(envelope, sender.peer)
 
-    def _route_chunk_request(self, request: ChunkRequest, sender: Sender) -> Awaitable[Chunk]:
+    def _route_part_request(
+        self, request: TransferPartRequest, sender: Sender
+    ) -> Awaitable[TransferPart]:
         receiver = self._get_receiver(request.group_id, request.receiver_id)
         receiver.snapshot_source.check_receiver(sender.peer)
-        return receiver.snapshot_source.serve_chunk(request)
+        return receiver.snapshot_source.serve_part(request)
 
     def _route_source_request(self, request: SourceRequest, _: Sender) -> SourceReply:
         receiver = self._get_receiver(request.group_id, request.receiver_id)
         return receiver.snapshot_source.choose_source(request)
 
-    def _route_end_of_transfer(self, request: ChunkRequest, _: Sender) -> None:
+    def _route_end_of_transfer(self, request: TransferPartRequest, _: Sender) -> None:
         if receiver := self._receivers.get(request.group_id):
             receiver.snapshot_source.end_transfer(request)
 

@@ -181,7 +181,7 @@ class SnapshotManager:
 
     async def _decode_state(self, snapshot: Snapshot) -> object:
         machine = self._applier.machine
-        return await self._runtime.run_in_worker(lambda: machine.decode_snapshot(snapshot.segments))
+        return await self._runtime.run_in_worker(lambda: machine.decode_snapshot(snapshot.chunks))
 
     def _install_state(self, snapshot: Snapshot, state: object) -> None:
         self._applier.install_state(snapshot.point, state)

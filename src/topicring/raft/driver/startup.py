@@ -84,21 +84,21 @@ def continue_watermark(
 
 
 async def create_founder(
-    disk: Disk, identity: Identity, members: Sequence[Member], segments: Iterable[bytes]
+    disk: Disk, identity: Identity, members: Sequence[Member], chunks: Iterable[bytes]
 ) -> StoredReplica:
-    """Store the first state of a group. All founders must pass equal `members` and `segments`."""
+    """Store the first state of a group. All founders must pass equal `members` and `chunks`."""
     if not any(member.is_voter for member in members):
         raise ValueError(f"members of group {identity.group_id} must include a voter")
     point = SnapshotPoint(1, 1, set_best_mode(Configuration(1, tuple(members))))
-    return await _create_replica(disk, identity, Snapshot(point, tuple(segments)))
+    return await _create_replica(disk, identity, Snapshot(point, tuple(chunks)))
 
 
 async def replace_with_founder(
-    disk: Disk, identity: Identity, founder: Member, segments: Iterable[bytes], rng: random.Random
+    disk: Disk, identity: Identity, founder: Member, chunks: Iterable[bytes], rng: random.Random
 ) -> StoredReplica | None:
     """Replace the stored replica by a group of one. After a crash, one of the two is usable."""
     point = SnapshotPoint(1, 1, set_best_mode(Configuration(1, (founder,))))
-    await _create_replica(disk, identity, Snapshot(point, segments))
+    await _create_replica(disk, identity, Snapshot(point, chunks))
     return await load_replica(disk, rng)
 
 

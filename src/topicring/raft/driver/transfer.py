@@ -3,9 +3,9 @@
 The leader chooses the source. Any member's applied state is committed, so every later leader has it
 in its log, and a transfer outlives an election, unless that is a recovery election.
 
-A chunk is sized to take a fraction of a second on the receiver's link. The source keeps it until
+A part is sized to take a fraction of a second on the receiver's link. The source keeps it until
 the next one is requested, so a transfer resumes after a broken connection, and ends only when no
-chunk has arrived for a while.
+part has arrived for a while.
 """
 
 import asyncio
@@ -19,11 +19,11 @@ from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.model.ring import VOTER_COUNT, Member, MemberId, PeerInfo
 from topicring.protocol.method import CallError
 from topicring.protocol.raft_methods import (
-    FETCH_CHUNK,
-    Chunk,
-    ChunkRequest,
+    FETCH_TRANSFER_PART,
     SourceReply,
     SourceRequest,
+    TransferPart,
+    TransferPartRequest,
 )
 from topicring.raft.core.errors import NotLeaderError
 from topicring.raft.core.leader import Leader
@@ -31,20 +31,20 @@ from topicring.raft.core.node import Node
 from topicring.raft.driver.applier import Applier
 from topicring.runtime.environment import Runtime
 from topicring.storage.disk import Snapshot
-from topicring.storage.snapshot_file import encode_segments
+from topicring.storage.snapshot_file import encode_chunks
 from topicring.transport.endpoint import Endpoint
 
 MAX_TRANSFERS = 8
-MIN_CHUNK_BYTES = 32 << 10
-MAX_CHUNK_BYTES = 4 << 20
-_CHUNK_DURATION = 0.5
-# Sending a chunk holds the source's event loop. So one exceeds this size only as far as the round
+MIN_PART_BYTES = 32 << 10
+MAX_PART_BYTES = 4 << 20
+_PART_DURATION = 0.5
+# Sending a part holds the source's event loop. So one exceeds this size only as far as the round
 # trip requires for this rate.
-_SMALL_CHUNK_BYTES = 512 << 10
+_SMALL_PART_BYTES = 512 << 10
 _TARGET_BYTES_PER_SECOND = 50 << 20
-_MAX_CHUNK_GROWTH = 8
+_MAX_PART_GROWTH = 8
 _RECONNECT_DELAY = 0.2
-# A transfer waits for its next chunk for as long as it has run, within these bounds.
+# A transfer waits for its next part for as long as it has run, within these bounds.
 MIN_STALL_TIMEOUT = 2.0
 MAX_FIRST_STALL_TIMEOUT = 20.0  # After failed transfers, the minimum rises to this.
 _MAX_STALL_TIMEOUT = 120.0
@@ -73,26 +73,26 @@ class _Transfer:
         self.started_at = now
         self.expiry = math.inf
         self._point = snapshot.point
-        self._records = encode_segments(
-            format_transfer_label(transfer_id), self._count_segments(snapshot.segments)
+        self._records = encode_chunks(
+            format_transfer_label(transfer_id), self._count_chunks(snapshot.chunks)
         )
-        self._segment_bytes = 0
+        self._chunk_bytes = 0
         self._is_exhausted = False
         self._has_failed = False
         self._offset = 0
         self._buffer = bytearray()  # From `_offset` on.
         self._lock = threading.Lock()  # A retry may arrive while the first request is being read.
 
-    def read_chunk(self, offset: int, max_bytes: int) -> tuple[Chunk, int]:
-        """Also return the size of the segments that this call encoded."""
+    def read_part(self, offset: int, max_bytes: int) -> tuple[TransferPart, int]:
+        """Also return the size of the chunks that this call encoded."""
         with self._lock:
             if self._has_failed:  # A generator that has raised looks exhausted.
                 raise UnavailableError(f"the snapshot of transfer {self.id:x} could not be read")
             if not self._offset <= offset <= self._offset + len(self._buffer):
                 raise UnavailableError(f"offset {offset} is not next in transfer {self.id:x}")
             del self._buffer[: offset - self._offset]
-            self._offset, self._segment_bytes = offset, 0
-            while len(self._buffer) < max_bytes and self._segment_bytes < MAX_CHUNK_BYTES:
+            self._offset, self._chunk_bytes = offset, 0
+            while len(self._buffer) < max_bytes and self._chunk_bytes < MAX_PART_BYTES:
                 try:
                     record = next(self._records, None)
                     self._buffer += record or b""
@@ -103,12 +103,14 @@ class _Transfer:
                     self._is_exhausted = True
                     break
             is_last = self._is_exhausted and len(self._buffer) <= max_bytes
-            return Chunk(self._point, bytes(self._buffer[:max_bytes]), is_last), self._segment_bytes
+            return TransferPart(
+                self._point, bytes(self._buffer[:max_bytes]), is_last
+            ), self._chunk_bytes
 
-    def _count_segments(self, segments: Iterable[bytes]) -> Iterator[bytes]:
-        for segment in segments:
-            self._segment_bytes += len(segment)
-            yield segment
+    def _count_chunks(self, chunks: Iterable[bytes]) -> Iterator[bytes]:
+        for chunk in chunks:
+            self._chunk_bytes += len(chunk)
+            yield chunk
 
 
 class SnapshotSource:
@@ -160,20 +162,20 @@ class SnapshotSource:
         min_index = max(local.log.base_index, self._applier.configuration.index)
         return SourceReply(min(members, key=rank_source), local.term, min_index, size)
 
-    async def serve_chunk(self, request: ChunkRequest) -> Chunk:
+    async def serve_part(self, request: TransferPartRequest) -> TransferPart:
         transfer = self._find_transfer(request) or self._begin_transfer(request)
         try:
-            chunk, byte_count = await self._runtime.run_in_worker(
-                lambda: transfer.read_chunk(request.offset, request.max_bytes)
+            part, byte_count = await self._runtime.run_in_worker(
+                lambda: transfer.read_part(request.offset, request.max_bytes)
             )
             await self._throttle_transfer(byte_count)
         finally:
             now = self._runtime.get_time()
             timeout = _compute_stall_timeout(now - transfer.started_at, MAX_FIRST_STALL_TIMEOUT)
             transfer.expiry = now + timeout
-        return chunk
+        return part
 
-    def end_transfer(self, request: ChunkRequest) -> None:
+    def end_transfer(self, request: TransferPartRequest) -> None:
         if self._find_transfer(request):
             del self._transfers[request.sender_id]
 
@@ -185,11 +187,11 @@ class SnapshotSource:
             if transfer.expiry > now and configuration.get_member(member_id)
         }
 
-    def _find_transfer(self, request: ChunkRequest) -> _Transfer | None:
+    def _find_transfer(self, request: TransferPartRequest) -> _Transfer | None:
         transfer = self._transfers.get(request.sender_id)
         return transfer if transfer is not None and transfer.id == request.transfer_id else None
 
-    def _begin_transfer(self, request: ChunkRequest) -> _Transfer:
+    def _begin_transfer(self, request: TransferPartRequest) -> _Transfer:
         if request.offset:
             raise UnavailableError(f"transfer {request.transfer_id:x} has expired")
         if (self._local.term, self._local.leader_id) != (request.term, request.leader_id):
@@ -221,45 +223,45 @@ class SnapshotSource:
         await asyncio.sleep(delay)
 
 
-async def fetch_chunks(
+async def fetch_parts(
     runtime: Runtime,
     endpoint: Endpoint,
     source: PeerInfo,
-    request: ChunkRequest,
+    request: TransferPartRequest,
     min_stall_timeout: float,
-) -> AsyncIterator[Chunk]:
-    """Yield the chunks from `request` on. Raises `UnavailableError` if they stop arriving."""
+) -> AsyncIterator[TransferPart]:
+    """Yield the parts from `request` on. Raises `UnavailableError` if they stop arriving."""
     started_at, round_trip = runtime.get_time(), math.inf
     while True:
         sent_at = runtime.get_time()
         timeout = _compute_stall_timeout(sent_at - started_at, min_stall_timeout)
-        chunk = await _fetch_chunk(endpoint, source, request, timeout)
+        part = await _fetch_part(endpoint, source, request, timeout)
         duration = max(runtime.get_time() - sent_at, 1e-6)
         round_trip = min(round_trip, duration)
-        yield chunk
-        if chunk.is_last:
+        yield part
+        if part.is_last:
             return
         max_bytes = min(
-            int(len(chunk.data) * min(_CHUNK_DURATION / duration, _MAX_CHUNK_GROWTH)),
-            max(int(round_trip * _TARGET_BYTES_PER_SECOND), _SMALL_CHUNK_BYTES),
+            int(len(part.data) * min(_PART_DURATION / duration, _MAX_PART_GROWTH)),
+            max(int(round_trip * _TARGET_BYTES_PER_SECOND), _SMALL_PART_BYTES),
         )
         request = msgspec.structs.replace(
             request,
-            offset=request.offset + len(chunk.data),
-            max_bytes=min(max(max_bytes, MIN_CHUNK_BYTES), MAX_CHUNK_BYTES),
+            offset=request.offset + len(part.data),
+            max_bytes=min(max(max_bytes, MIN_PART_BYTES), MAX_PART_BYTES),
         )
 
 
-async def _fetch_chunk(
-    endpoint: Endpoint, source: PeerInfo, request: ChunkRequest, timeout: float
-) -> Chunk:
-    """Ask again only after a connection has failed, so that no chunk is in flight twice."""
+async def _fetch_part(
+    endpoint: Endpoint, source: PeerInfo, request: TransferPartRequest, timeout: float
+) -> TransferPart:
+    """Ask again only after a connection has failed, so that no part is in flight twice."""
     reason = "the link is open, but a chunk does not pass"
     try:
         async with asyncio.timeout(timeout):
             while True:
                 try:
-                    return await endpoint.call(source, FETCH_CHUNK, request, 2 * timeout)
+                    return await endpoint.call(source, FETCH_TRANSFER_PART, request, 2 * timeout)
                 except CallError as error:
                     reason = str(error)
                 await asyncio.sleep(_RECONNECT_DELAY)

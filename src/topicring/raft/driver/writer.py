@@ -40,7 +40,7 @@ class LogWriter:
         on_written: Callable[[], None],
         on_failure: Callable[[Exception], None],
     ) -> None:
-        # A leader's verdicts are relative to the majority, so they miss a hang of most disks.
+        # A leader's impairments are relative to the majority, so they miss a hang of most disks.
         self.hang_warning = ActiveWarning(logger)
         self.rewrite_warning = ActiveWarning(logger)
         self.corruption: CorruptDataError | None = None  # Found by an append, and not yet repaired.

@@ -20,44 +20,44 @@ VOTER_TIMEOUT = 2.0
 GROUP_TIMEOUT = 8.0
 
 
-class RoomRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+class CapacityRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     group_id: GroupId
     added_size: StateSize
 
 
-class RoomReply(msgspec.Struct, array_like=True, tag=1):
-    room_count: int
+class CapacityReply(msgspec.Struct, array_like=True, tag=1):
+    available_voter_count: int
     full_names: list[str]  # A voter that has not answered is in neither field.
 
 
-HAS_ROOM: Method[RoomRequest, bool | None] = Method(130, RoomRequest, bool | None)
-POLL_ROOM: Method[RoomRequest, RoomReply | Redirect] = Method(
-    131, RoomRequest, RoomReply | Redirect, may_forward=True
+HAS_CAPACITY: Method[CapacityRequest, bool | None] = Method(130, CapacityRequest, bool | None)
+POLL_CAPACITY: Method[CapacityRequest, CapacityReply | Redirect] = Method(
+    131, CapacityRequest, CapacityReply | Redirect, may_forward=True
 )
 
 
-async def check_group_room(group: GroupCaller, added_size: StateSize, needs_all: bool) -> None:
+async def check_group_capacity(group: GroupCaller, added_size: StateSize, needs_all: bool) -> None:
     """Raise unless COPY_COUNT voters have room and, if `needs_all`, none is known to lack it."""
     if added_size.byte_count <= MAX_WRITE_BYTES:
         return  # Each stage is still checked, as a write is.
-    request = RoomRequest(group.group_id, added_size)
-    reply = await group.call(POLL_ROOM, request, GROUP_TIMEOUT, 2 * VOTER_TIMEOUT)
-    if reply.room_count < COPY_COUNT or (needs_all and reply.full_names):
+    request = CapacityRequest(group.group_id, added_size)
+    reply = await group.call(POLL_CAPACITY, request, GROUP_TIMEOUT, 2 * VOTER_TIMEOUT)
+    if reply.available_voter_count < COPY_COUNT or (needs_all and reply.full_names):
         raise HandoffRefusedError(
-            f"{reply.room_count} voters of group {group.group_id:x} have room for "
+            f"{reply.available_voter_count} voters of group {group.group_id:x} have room for "
             f"{added_size.byte_count} more bytes; without room: {reply.full_names}"
         )
 
 
-class RoomService:
+class CapacityService:
     def __init__(self, context: ReplicaContext, service: ReplicaService) -> None:
         self._context = context
         endpoint = self._endpoint = context.endpoint
         self._service = service
-        endpoint.register(HAS_ROOM, self._handle_check)
-        endpoint.register(POLL_ROOM, self._handle_poll)
+        endpoint.register(HAS_CAPACITY, self._handle_check)
+        endpoint.register(POLL_CAPACITY, self._handle_poll)
 
-    async def _handle_check(self, request: RoomRequest, _: Sender) -> bool | None:
+    async def _handle_check(self, request: CapacityRequest, _: Sender) -> bool | None:
         """Return whether both reserves (space.py) would be free with the added rows."""
         if (replica := self._service.get_replica(request.group_id)) is None:
             return None
@@ -69,7 +69,7 @@ class RoomService:
             memory_bytes - size.memory_bytes, disk_bytes - size.byte_count
         )
 
-    async def _handle_poll(self, request: RoomRequest, _: Sender) -> RoomReply | Redirect:
+    async def _handle_poll(self, request: CapacityRequest, _: Sender) -> CapacityReply | Redirect:
         replica = self._service.get_replica(request.group_id)
         if replica is None or not replica.log.is_current():
             return self._service.redirect_to_leader(request.group_id)
@@ -77,10 +77,10 @@ class RoomService:
 
         async def ask_voter(voter: Member) -> None:
             with contextlib.suppress(TopicringError):
-                call = self._endpoint.call(voter.peer, HAS_ROOM, request, VOTER_TIMEOUT)
+                call = self._endpoint.call(voter.peer, HAS_CAPACITY, request, VOTER_TIMEOUT)
                 answers[voter.peer.name] = await call
 
         members = replica.log.configuration.members
         await gather_results(*(ask_voter(member) for member in members if member.is_voter))
-        full_names = [name for name, has_room in answers.items() if has_room is False]
-        return RoomReply(sum(map(bool, answers.values())), full_names)
+        full_names = [name for name, has_capacity in answers.items() if has_capacity is False]
+        return CapacityReply(sum(map(bool, answers.values())), full_names)

@@ -18,7 +18,7 @@ from topicring.protocol.method import CallError, Sender
 from topicring.protocol.replica_messages import Redirect
 from topicring.protocol.steps import Handoff, Reserve, Seal, Stage
 from topicring.replica.context import ReplicaContext
-from topicring.replica.handoff.capacity import RoomService
+from topicring.replica.handoff.capacity import CapacityService
 from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
 
@@ -37,7 +37,7 @@ class HandoffService:
         self._is_fenced = is_fenced
         self._service = service
         self._range_map = context.directory.range_map
-        RoomService(context, service)
+        CapacityService(context, service)
         endpoint.register(PROPOSE_STEP, self._handle_step)
         endpoint.register(GET_PHASE, self._handle_phase)
 
@@ -55,7 +55,7 @@ class HandoffService:
         ):
             return StepReply(False, replica.build_record())
         if isinstance(request.step, Reserve | Stage):
-            replica.space.check_room()
+            replica.space.check_capacity()
         if isinstance(request.step, Reserve | Seal) and _lacks_voters(replica, request.step):
             return StepReply(False, replica.build_record())
         is_accepted = await replica.propose(request.step, STEP_TIMEOUT) is True

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from topicring.curve.interval import Interval
 from topicring.index.table import HITS_DECODER
-from topicring.index.view import Selection, TableView
+from topicring.index.view import FilteredHits, TableView
 from topicring.model.errors import OverloadedError
 from topicring.model.query import Query
 from topicring.protocol.commands import Write
@@ -37,7 +37,7 @@ from topicring.replica.reads.freshness import (
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import cancel_tasks
 
-# In the units of `index.selection`: 0.5 to 1 ms.
+# In the units of `index.filtered_search`: 0.5 to 1 ms.
 SLICE_WORK = 30_000
 # Each view holds a byte for each row, and keeps merged segments from being freed.
 MAX_VIEW_COUNT = 32
@@ -54,17 +54,17 @@ MAX_COMMIT_WAIT = 0.15
 
 
 @dataclass(slots=True)
-class DeferredSelection:
+class DeferredFilteredSearch:
     reply: SelectReply  # Without hits.
     view: TableView
     interval: Interval
     lease: LeaseClaim | None = None
     # Whether a write that was pending at the view's time could change the hits of a vector.
-    is_affected: Callable[[bytes, Selection], bool] | None = None
+    is_affected: Callable[[bytes, FilteredHits], bool] | None = None
 
-    def add_hits(self, query: Query, selection: Selection) -> None:
-        is_skipped = self.is_affected and self.is_affected(query.vector, selection)
-        self.reply.hits.append(b"" if is_skipped else selection.encoded_hits)
+    def add_hits(self, query: Query, filtered_hits: FilteredHits) -> None:
+        is_skipped = self.is_affected and self.is_affected(query.vector, filtered_hits)
+        self.reply.hits.append(b"" if is_skipped else filtered_hits.encoded_hits)
 
 
 @dataclass(slots=True)
@@ -74,10 +74,10 @@ class _ClientState:
     worker_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
-_Attempted = SelectReply | Redirect | DeferredSelection
+_Attempted = SelectReply | Redirect | DeferredFilteredSearch
 
 
-class SelectionService:
+class FilteredSearchService:
     def __init__(self, context: ReplicaContext) -> None:
         self._runtime = context.runtime
         self._range_map = context.directory.range_map
@@ -92,11 +92,11 @@ class SelectionService:
     ) -> SelectReply | Redirect | Awaitable[SelectReply | Redirect]:
         """Unless the caller `may_skip` queries, the reply ends before the first skipped one."""
         deadline = self._runtime.get_time() + TIMEOUT_SHARE * request.timeout
-        result = read_fresh(replica, request, self._attempt_selection)
+        result = read_fresh(replica, request, self._attempt_search)
         if isinstance(result, (SelectReply, Redirect)):
             return result
-        if isinstance(result, DeferredSelection):
-            return self._finish_selection(request, result, deadline)
+        if isinstance(result, DeferredFilteredSearch):
+            return self._finish_search(request, result, deadline)
         return self._select_after_wait(replica, request, result, deadline, may_skip)
 
     async def _select_after_wait(
@@ -111,22 +111,22 @@ class SelectionService:
         try:
             await asyncio.wait([waiting], timeout=min(MAX_COMMIT_WAIT, request.timeout / 4))
             if not waiting.done() and (replica.machine.pending or replica.machine.unacknowledged):
-                attempt = functools.partial(self._attempt_selection, waits_for_writes=False)
+                attempt = functools.partial(self._attempt_search, waits_for_writes=False)
                 early_result = read_fresh(replica, request, attempt)
-                reply = await self._finish_selection(request, early_result, deadline)
+                reply = await self._finish_search(request, early_result, deadline)
                 if isinstance(reply, Redirect):
                     return reply
                 if not may_skip:
                     reply.hits = list(itertools.takewhile(bool, reply.hits))
                 if any(reply.hits):
                     return reply
-            return await self._finish_selection(request, waiting, deadline)
+            return await self._finish_search(request, waiting, deadline)
         finally:
             await cancel_tasks([waiting])
             if not waiting.cancelled():
                 waiting.exception()  # Marks it as retrieved.
 
-    def _attempt_selection(
+    def _attempt_search(
         self,
         replica: Replica,
         request: SelectRequest,
@@ -144,8 +144,8 @@ class SelectionService:
             reply.records = self._range_map.get_records(request.interval)
         if len(request.queries) == 1:
             query = _restore_query(request, 0)
-            if selection := state.table.try_search(query, interval, SLICE_WORK):
-                encoded_hits, radius = selection
+            if filtered_hits := state.table.try_search(query, interval, SLICE_WORK):
+                encoded_hits, radius = filtered_hits
                 if pending and may_change_hits(
                     state, pending, query.vector, HITS_DECODER.decode(encoded_hits), radius
                 ):
@@ -157,14 +157,16 @@ class SelectionService:
             return None
         view = state.table.freeze_view()
 
-        def is_affected(vector: bytes, selection: Selection) -> bool:
+        def is_affected(vector: bytes, filtered_hits: FilteredHits) -> bool:
             view.work += sum(write.row_count for write in writes)
-            hits = HITS_DECODER.decode(selection.encoded_hits)
-            return may_change_hits(state, writes, vector, hits, selection.radius)
+            hits = HITS_DECODER.decode(filtered_hits.encoded_hits)
+            return may_change_hits(state, writes, vector, hits, filtered_hits.radius)
 
-        return DeferredSelection(reply, view, interval, is_affected=is_affected if writes else None)
+        return DeferredFilteredSearch(
+            reply, view, interval, is_affected=is_affected if writes else None
+        )
 
-    async def _finish_selection(
+    async def _finish_search(
         self,
         request: ClientSelectRequest,
         result: _Attempted | Awaitable[_Attempted],
@@ -172,7 +174,7 @@ class SelectionService:
     ) -> SelectReply | Redirect:
         if isinstance(result, Awaitable):
             result = await result
-        if not isinstance(result, DeferredSelection):
+        if not isinstance(result, DeferredFilteredSearch):
             return result
         client_id = request.client_id
         client = self._clients.get(client_id) or _ClientState()
@@ -202,7 +204,9 @@ class SelectionService:
         result.reply.lease = result.lease
         return result.reply
 
-    async def _search_view(self, request: ClientSelectRequest, deferred: DeferredSelection) -> None:
+    async def _search_view(
+        self, request: ClientSelectRequest, deferred: DeferredFilteredSearch
+    ) -> None:
         view, interval, hits = deferred.view, deferred.interval, deferred.reply.hits
         byte_count = 0
         while len(hits) < len(request.queries) and byte_count < MAX_REPLY_BYTES:
@@ -215,7 +219,7 @@ class SelectionService:
                     deferred.add_hits(query, await self._runtime.run_at_low_priority(search))
             byte_count += sum(map(len, hits[first:]))
 
-    async def _search_slice(self, request: SelectRequest, deferred: DeferredSelection) -> bool:
+    async def _search_slice(self, request: SelectRequest, deferred: DeferredFilteredSearch) -> bool:
         """Answer the next queries. Return False if that stops at one which exceeds a slice."""
         view, hits = deferred.view, deferred.reply.hits
         async with self._slice_lock:
@@ -224,9 +228,9 @@ class SelectionService:
             final_work = view.work + SLICE_WORK
             while len(hits) < len(request.queries) and view.work < final_work:
                 query = _restore_query(request, len(hits))
-                if not (selection := view.try_search(query, deferred.interval, SLICE_WORK)):
+                if not (filtered_hits := view.try_search(query, deferred.interval, SLICE_WORK)):
                     return False
-                deferred.add_hits(query, selection)
+                deferred.add_hits(query, filtered_hits)
         return True
 
     async def _wait_for_spare_cpu(self) -> None:

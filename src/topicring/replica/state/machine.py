@@ -108,8 +108,8 @@ class RangeMachine:
     def encode_state(self, state: RangeState) -> Iterator[bytes]:
         return state.capture_snapshot()
 
-    def decode_snapshot(self, segments: Iterable[bytes]) -> RangeState:
-        return RangeState.decode_snapshot(self._manifest, segments)
+    def decode_snapshot(self, chunks: Iterable[bytes]) -> RangeState:
+        return RangeState.decode_snapshot(self._manifest, chunks)
 
     def install_state(self, state: RangeState) -> None:
         self.state = state

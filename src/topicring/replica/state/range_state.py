@@ -24,7 +24,7 @@ from topicring.replica.state.history import (
     group_records,
 )
 
-_HISTORY_SEGMENT_BYTES = 1 << 20
+_HISTORY_CHUNK_BYTES = 1 << 20
 
 
 class WriteRejection(enum.Enum):
@@ -34,7 +34,7 @@ class WriteRejection(enum.Enum):
 
 
 class _Header(msgspec.Struct):
-    """The first snapshot segment. Deduplication records follow it, and then the table."""
+    """The first snapshot chunk. Deduplication records follow it, and then the table."""
 
     interval: Interval | None
     generation: int
@@ -143,24 +143,24 @@ class RangeState:
         )
         return itertools.chain(
             [msgspec.msgpack.encode(header)],
-            map(msgspec.msgpack.encode, group_records(records.items(), _HISTORY_SEGMENT_BYTES)),
-            self.table.capture_segments(),
+            map(msgspec.msgpack.encode, group_records(records.items(), _HISTORY_CHUNK_BYTES)),
+            self.table.capture_chunks(),
         )
 
     @classmethod
-    def decode_header(cls, manifest: Manifest, segments: Iterable[bytes]) -> "RangeState":
+    def decode_header(cls, manifest: Manifest, chunks: Iterable[bytes]) -> "RangeState":
         """Return a state with only the ownership and the handoffs of a snapshot."""
         state = cls(manifest)
-        if (first := next(iter(segments), None)) is not None:
+        if (first := next(iter(chunks), None)) is not None:
             header = msgspec.msgpack.decode(first, type=_Header)
             state.interval, state.generation = header.interval, header.generation
             state.outgoing, state.incoming = header.outgoing, header.incoming
         return state
 
     @classmethod
-    def decode_snapshot(cls, manifest: Manifest, segments: Iterable[bytes]) -> "RangeState":
+    def decode_snapshot(cls, manifest: Manifest, chunks: Iterable[bytes]) -> "RangeState":
         state = cls(manifest)
-        remaining = iter(segments)
+        remaining = iter(chunks)
         if (first := next(remaining, None)) is None:
             return state
         header = msgspec.msgpack.decode(first, type=_Header)
@@ -173,7 +173,7 @@ class RangeState:
         while len(state.history.records) < header.request_count:
             records = msgspec.msgpack.decode(next(remaining, b""), type=dict[bytes, bytes])
             state.history.import_records(records)
-        state.table = DescriptorTable.from_segments(manifest, remaining)
+        state.table = DescriptorTable.from_chunks(manifest, remaining)
         return state
 
 

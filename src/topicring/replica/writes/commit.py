@@ -106,7 +106,7 @@ async def commit_write(
         request_id = request.write.request_id[:REQUEST_ID_BYTES]
         _check_admission(replica, request_id)
         await _check_record_limits(replica, write, deadline - runtime.get_time())
-        _check_room(replica, write)
+        _check_capacity(replica, write)
         if replica.state.history.floor:
             _check_lost_write(replica, write)
         timeout = deadline - runtime.get_time()
@@ -325,14 +325,14 @@ def _check_lost_write(replica: Replica, write: Write) -> None:
         )
 
 
-def _check_room(replica: Replica, write: Write) -> None:
+def _check_capacity(replica: Replica, write: Write) -> None:
     """A full range accepts deletions that free space, and an allowance of other deleted keys.
 
     The allowance also applies once the publisher's records take more than the room that is left.
     """
     spare_bytes = None
     try:
-        replica.space.check_room()
+        replica.space.check_capacity()
     except InsufficientStorageError:
         if write.rows is not None:
             raise
@@ -386,11 +386,11 @@ async def _pace_bulk_write(replica: Replica, request: WriteRequest, write: Write
 
 
 async def _wait_for_send_window(replica: Replica, timeout: float) -> None:
-    def has_room() -> bool:
+    def has_capacity() -> bool:
         byte_count = replica.log.unapplied_bytes * len(replica.log.configuration.members)
         return byte_count < BULK_SEND_WINDOW or not replica.log.is_leader
 
-    if not await replica.changed.wait_for(has_room, timeout):
+    if not await replica.changed.wait_for(has_capacity, timeout):
         raise OverloadedError("the range's leader is still sending earlier batches")
 
 

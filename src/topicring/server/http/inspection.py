@@ -10,7 +10,7 @@ from topicring.model import api
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.server.http.parameters import parse_boolean
 from topicring.server.http.responses import NO_STORE, Response, encode_json
-from topicring.server.http.routing import Call, Operation
+from topicring.server.http.routing import Operation, RoutedRequest
 from topicring.server.metrics import CONTENT_TYPE, Metrics
 from topicring.server.peer import Peer
 from topicring.server.views import describe_ring, describe_status
@@ -56,15 +56,15 @@ class InspectionHandlers:
             Operation("metrics", "GET", "/metrics", self._get_metrics, "local"),
         ]
 
-    async def _get_ring(self, call: Call) -> Response:
+    async def _get_ring(self, call: RoutedRequest) -> Response:
         """Return this peer's map of the ring."""
         return Response(encode_json(describe_ring(self._peer)))
 
-    async def _get_exchange(self, call: Call) -> Response:
+    async def _get_exchange(self, call: RoutedRequest) -> Response:
         """Return the exchange's manifest."""
         return Response(encode_json(api.describe_exchange(self._peer.manifest)))
 
-    async def _get_status(self, call: Call) -> Response:
+    async def _get_status(self, call: RoutedRequest) -> Response:
         """Return this peer's state."""
         pss_bytes = None
         if parse_boolean(call.parameters, "memory"):
@@ -81,18 +81,18 @@ class InspectionHandlers:
         status = describe_status(self._peer, pss_bytes, self._metrics.compute_mean_fanout())
         return Response(encode_json(status))
 
-    async def _check_live(self, call: Call) -> Response:
+    async def _check_live(self, call: RoutedRequest) -> Response:
         """Succeed while the process serves HTTP."""
         return Response(encode_json(api.ProbeResponse("live")))
 
-    async def _check_ready(self, call: Call) -> Response:
+    async def _check_ready(self, call: RoutedRequest) -> Response:
         """Succeed while this peer is caught up and knows an owner for every id."""
         reason = self._peer.get_status().unready_reason
         if reason is not None:
             raise UnavailableError(reason)
         return Response(encode_json(api.ProbeResponse("ready")))
 
-    async def _get_metrics(self, call: Call) -> Response:
+    async def _get_metrics(self, call: RoutedRequest) -> Response:
         """Return metrics in the Prometheus text format."""
         headers = ("Content-Type", CONTENT_TYPE), NO_STORE
         return Response(self._metrics.render_text(), headers=headers)
@@ -113,6 +113,6 @@ def list_asset_operations() -> list[Operation]:
     ]
 
 
-async def _get_asset(content: bytes, content_type: str, call: Call) -> Response:
+async def _get_asset(content: bytes, content_type: str, call: RoutedRequest) -> Response:
     headers = (("Content-Type", f"{content_type}; charset=utf-8"), *_ASSET_HEADERS.items())
     return Response(content, headers=headers)

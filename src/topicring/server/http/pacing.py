@@ -5,7 +5,7 @@ import time
 import weakref
 
 from topicring.server.http.responses import Response
-from topicring.server.http.routing import Call
+from topicring.server.http.routing import RoutedRequest
 
 # After each call, the next one waits this multiple of its CPU time.
 _DELAY_FACTOR = 9
@@ -21,7 +21,7 @@ class OperationPacer:
         self._client_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
         self._next_start_time = 0.0
 
-    async def run_call(self, call: Call, client: str) -> Response:
+    async def run_call(self, call: RoutedRequest, client: str) -> Response:
         client_lock = self._client_locks.setdefault(client, asyncio.Lock())
         if call.connection.transport.is_closing():
             raise asyncio.CancelledError
@@ -36,7 +36,7 @@ class OperationPacer:
         finally:
             client_lock.release()
 
-    async def _run_paced_call(self, call: Call) -> Response:
+    async def _run_paced_call(self, call: RoutedRequest) -> Response:
         async with self._lock:
             await asyncio.sleep(self._next_start_time - time.monotonic())
             start_cpu_time = time.thread_time()

@@ -29,7 +29,7 @@ from topicring.server.http.responses import (
     encode_json,
     encode_query_response,
 )
-from topicring.server.http.routing import Call, CallFinisher, Operation
+from topicring.server.http.routing import CallFinisher, Operation, RoutedRequest
 from topicring.server.metrics import Metrics
 
 # In microseconds, as all costs. Any option takes a query out of the class of plain ones. A filter
@@ -164,7 +164,7 @@ class QueryHandlers:
             ),
         ]
 
-    def _try_start_query(self, call: Call, finish_call: CallFinisher) -> bool:
+    def _try_start_query(self, call: RoutedRequest, finish_call: CallFinisher) -> bool:
         request, manifest = decode_body(_QUERY_DECODER, call.body), self._manifest
         if request.vector is None or request.like is not None or request.has_options():
             return False
@@ -179,7 +179,7 @@ class QueryHandlers:
         self._coordinator.start_query(vector, request.k, call.get_timeout(), finish_query)
         return True
 
-    async def _answer_query(self, call: Call) -> Response:
+    async def _answer_query(self, call: RoutedRequest) -> Response:
         """Return the exact k nearest descriptors that qualify."""
         request = decode_body(_QUERY_DECODER, call.body)
         if not request.has_options():
@@ -194,7 +194,7 @@ class QueryHandlers:
             raise result
         return Response(self._encode_answer(request, result, is_plain=False))
 
-    async def _answer_batch(self, call: Call) -> Response:
+    async def _answer_batch(self, call: RoutedRequest) -> Response:
         """Answer up to 1,000 queries, each on its own terms."""
         admission = self._coordinator.admission
         requests = await self._decode_batch(call.body)
@@ -213,7 +213,7 @@ class QueryHandlers:
         return Response(b'{"answers":[%b]}' % b",".join(parts), status)
 
     async def _search_batch(
-        self, requests: list[api.QueryRequest], call: Call
+        self, requests: list[api.QueryRequest], call: RoutedRequest
     ) -> list[QueryAnswer | TopicringError]:
         """Search together the queries whose vectors are known. Those of slow lookups follow."""
         compiler, lookup_timeout = _FilterCompiler(), LOOKUP_WAIT_SHARE * call.get_timeout()
@@ -276,7 +276,7 @@ class QueryHandlers:
         return requests
 
     async def _build_query(
-        self, request: api.QueryRequest, call: Call, compiler: _FilterCompiler
+        self, request: api.QueryRequest, call: RoutedRequest, compiler: _FilterCompiler
     ) -> Query | TopicringError:
         try:
             after = None
@@ -294,7 +294,7 @@ class QueryHandlers:
             return error
         return Query(vector, request.k, radius, request.distinct is not None, after, clauses)
 
-    async def _resolve_vector(self, request: api.QueryRequest, call: Call) -> bytes:
+    async def _resolve_vector(self, request: api.QueryRequest, call: RoutedRequest) -> bytes:
         if request.vector is not None and request.like is None:
             return encode_vector(request.vector, self._manifest.dimensions, self._manifest.metric)
         if request.like is not None and request.vector is None:

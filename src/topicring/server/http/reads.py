@@ -24,7 +24,7 @@ from topicring.server.http.responses import (
     encode_descriptors,
     encode_json,
 )
-from topicring.server.http.routing import Call, Operation
+from topicring.server.http.routing import Operation, RoutedRequest
 from topicring.server.metrics import Metrics
 
 # Of the JSON text, which is larger than the rows that the coordinator limits.
@@ -105,12 +105,12 @@ class ReadHandlers:
             ),
         ]
 
-    async def _get_descriptor(self, call: Call) -> Response:
+    async def _get_descriptor(self, call: RoutedRequest) -> Response:
         """Return one descriptor."""
         row = await self._fetch_row(parse_id(call.get_path_id()), call.get_timeout())
         return Response(encode_descriptors(row))
 
-    async def _list_descriptors(self, call: Call) -> Response:
+    async def _list_descriptors(self, call: RoutedRequest) -> Response:
         """List descriptors in id order."""
         publisher, source, cursor = map(call.parameters.get, ("publisher", "source", "cursor"))
         if publisher is not None:
@@ -149,7 +149,7 @@ class ReadHandlers:
             b'{"descriptors":[%b],"next_cursor":%b}' % (b",".join(chunks), encode_json(next_cursor))
         )
 
-    async def _count_descriptors(self, call: Call) -> Response:
+    async def _count_descriptors(self, call: RoutedRequest) -> Response:
         """Count the descriptors of each publisher."""
         if (publisher := call.parameters.get("publisher")) is not None:
             validate_publisher(publisher)
@@ -157,7 +157,7 @@ class ReadHandlers:
         ranking = sorted(counts.items(), key=lambda item: (-item[1], item[0]))
         return Response(encode_json(api.PublisherList([api.Publisher(*item) for item in ranking])))
 
-    async def _check_deletions(self, call: Call) -> Response:
+    async def _check_deletions(self, call: RoutedRequest) -> Response:
         """Name the publishers that had a descriptor deleted since an earlier check."""
         request, since = decode_body(_DELETION_CHECK_DECODER, call.body), None
         if request.since is not None:

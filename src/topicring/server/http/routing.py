@@ -22,7 +22,7 @@ from topicring.trust.tokens import Claims
 DemandEstimator = Callable[[int, Body, Mapping[str, str]], Demand]
 
 
-class Call(msgspec.Struct, gc=False):
+class RoutedRequest(msgspec.Struct, gc=False):
     """A routed request. Its handler gets it once it is authenticated, received and admitted."""
 
     operation: "Operation"
@@ -57,7 +57,7 @@ class Call(msgspec.Struct, gc=False):
 
 
 # Takes a call's response, or the exception that its handler has raised.
-CallFinisher = Callable[[Call, Response | Exception], None]
+CallFinisher = Callable[[RoutedRequest, Response | Exception], None]
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,7 +65,7 @@ class Operation:
     name: str  # The operationId, and the label in metrics.
     method: str
     path: str  # May end in /{id}.
-    handler: Callable[[Call], Awaitable[Response]]  # Its docstring is the OpenAPI summary.
+    handler: Callable[[RoutedRequest], Awaitable[Response]]  # Its docstring is the OpenAPI summary.
     kind: Literal["read", "write", "local", "asset"]
     response_type: type | None = None
     request_type: type | None = None
@@ -74,7 +74,7 @@ class Operation:
     # Without one, the operation skips admission, so that an overloaded peer can be inspected.
     estimate_demand: DemandEstimator | None = None
     # Answers a call by callback, which saves a task. It returns False to leave it to `handler`.
-    try_start: Callable[[Call, CallFinisher], bool] | None = None
+    try_start: Callable[[RoutedRequest, CallFinisher], bool] | None = None
 
 
 class Router:

@@ -42,7 +42,7 @@ from topicring.server.http.parameters import get_bearer_token, parse_integer, pa
 from topicring.server.http.parsing import Request
 from topicring.server.http.reads import ReadHandlers
 from topicring.server.http.responses import Response, build_error_response, encode_json
-from topicring.server.http.routing import Call, Operation, Router
+from topicring.server.http.routing import Operation, RoutedRequest, Router
 from topicring.server.http.tcp_state import measure_receive_age
 from topicring.server.http.writes import WriteHandlers
 from topicring.server.metrics import Metrics
@@ -115,7 +115,9 @@ class HttpServer:
             response = preflight or self._refuse_route(request, ", ".join(operations))
             connection.send_response(request, response)
             return
-        call = Call(operation, connection, request, self._runtime, self._runtime.get_time())
+        call = RoutedRequest(
+            operation, connection, request, self._runtime, self._runtime.get_time()
+        )
         try:
             self._read_head(call)
             if request.is_complete:
@@ -135,7 +137,7 @@ class HttpServer:
         else:
             self._tasks.spawn(self._run_call(call))
 
-    def _read_head(self, call: Call) -> None:
+    def _read_head(self, call: RoutedRequest) -> None:
         operation, request = call.operation, call.request
         call.timeout = DEFAULT_READ_TIMEOUT
         if operation.kind == "write":
@@ -149,7 +151,7 @@ class HttpServer:
         if operation.request_type and b"content-encoding" in request.headers:
             check_body_encoding(request)
 
-    def _admit_call(self, call: Call, now: float) -> None:
+    def _admit_call(self, call: RoutedRequest, now: float) -> None:
         operation = call.operation
         if (
             call.body
@@ -173,7 +175,7 @@ class HttpServer:
             demand = operation.estimate_demand(len(call.body), call.body, call.parameters)
             call.ticket = self._admission.admit_request(self._identify_client(call), demand, now)
 
-    async def _run_call(self, call: Call) -> None:
+    async def _run_call(self, call: RoutedRequest) -> None:
         try:
             if not call.deadline:
                 await self._receive_body(call)
@@ -191,7 +193,7 @@ class HttpServer:
         except Exception as error:
             self._finish_call(call, error)
 
-    async def _receive_body(self, call: Call) -> None:
+    async def _receive_body(self, call: RoutedRequest) -> None:
         operation, request = call.operation, call.request
         # llhttp accepts any number of leading zeros, and `int` at most 4,300 digits.
         declared_bytes = int(request.get_header(b"content-length").lstrip("0") or 0)
@@ -204,7 +206,7 @@ class HttpServer:
         max_bytes = operation.max_body_bytes
         call.body = await receive_body(call.connection, request, max_bytes, self._budget)
 
-    def _finish_call(self, call: Call, outcome: Response | Exception) -> None:
+    def _finish_call(self, call: RoutedRequest, outcome: Response | Exception) -> None:
         response = self._prepare_response(call, outcome)
         if len(response.body) > SMALL_BODY_BYTES:
             self._tasks.spawn(self._send_large_response(call, response))
@@ -212,7 +214,7 @@ class HttpServer:
             self._record_response(call, response)
             call.connection.send_response(call.request, response)
 
-    def _prepare_response(self, call: Call, outcome: Response | Exception) -> Response:
+    def _prepare_response(self, call: RoutedRequest, outcome: Response | Exception) -> Response:
         """Also release what the call holds, since the client sets the pace of the response."""
         if call.ticket is not None:
             self._admission.release_request(call.ticket)
@@ -230,7 +232,7 @@ class HttpServer:
             return self._cors.add_headers(response, call.request, call.operation)
         return response
 
-    async def _send_large_response(self, call: Call, response: Response) -> None:
+    async def _send_large_response(self, call: RoutedRequest, response: Response) -> None:
         # 429 promises that nothing was written, so the response to a write is always sent.
         can_refuse = call.operation.kind != "write"
         try:
@@ -242,12 +244,12 @@ class HttpServer:
         else:
             self._record_response(call, response)
 
-    def _record_response(self, call: Call, response: Response) -> None:
+    def _record_response(self, call: RoutedRequest, response: Response) -> None:
         duration = self._runtime.get_time() - call.start_time
         self._metrics.record_request(call.operation.name, response.status, duration)
         self._metrics.http_traffic.sent_bytes += len(response.body)
 
-    def _identify_client(self, call: Call) -> str:
+    def _identify_client(self, call: RoutedRequest) -> str:
         """A read needs no token, so an invalid one only leaves the client with its address."""
         request, forwarded_for = call.request, ""
         if call.claims is not None:
@@ -260,7 +262,7 @@ class HttpServer:
             forwarded_for = request.get_header(b"x-forwarded-for")
         return self._clients.resolve_client(call.connection.remote_address, forwarded_for)
 
-    async def _wait_for_revocations(self, call: Call) -> None:
+    async def _wait_for_revocations(self, call: RoutedRequest) -> None:
         gossip = self._gossip
         if not (gossip.has_shared_sets or await gossip.wait_for_shared_sets(call.get_timeout())):
             raise UnavailableError(
@@ -268,11 +270,11 @@ class HttpServer:
                 "lack the ring's revocations"
             )
 
-    def _verify_token(self, call: Call) -> None:
+    def _verify_token(self, call: RoutedRequest) -> None:
         token = get_bearer_token(call.connection, call.request, self._is_encrypted)
         call.claims = self._verifier.verify_token(token, self._runtime.get_wall_time())
 
-    def _authenticate_write(self, call: Call) -> None:
+    def _authenticate_write(self, call: RoutedRequest) -> None:
         request, wall_time = call.request, self._runtime.get_wall_time()
         self._verify_token(call)
         if b"idempotency-key" in request.headers:
@@ -292,7 +294,7 @@ class HttpServer:
         self._metrics.record_error(error.code)
         return build_error_response(error)
 
-    async def _get_openapi(self, call: Call) -> Response:
+    async def _get_openapi(self, call: RoutedRequest) -> Response:
         """Return this description."""
         return Response(self._openapi_document)
 

@@ -29,7 +29,7 @@ from topicring.model.topic_space import check_topic_space
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.server.http.decoding import SLICE_ITEM_COUNT, BatchDecoder, decode_body
 from topicring.server.http.responses import Response, describe_error, encode_json
-from topicring.server.http.routing import Call, Operation
+from topicring.server.http.routing import Operation, RoutedRequest
 from topicring.server.metrics import Metrics
 from topicring.trust.tokens import Claims
 
@@ -58,7 +58,7 @@ def _resolve_publisher(claims: Claims, publisher: str | None) -> str:
     return publisher
 
 
-def _build_scoped_id(call: Call) -> bytes:
+def _build_scoped_id(call: RoutedRequest) -> bytes:
     claims = call.get_claims()
     return add_request_scope(call.request_id, None if claims.is_administrator else claims.publisher)
 
@@ -148,7 +148,7 @@ class WriteHandlers:
             ),
         ]
 
-    async def _register_descriptor(self, call: Call) -> Response:
+    async def _register_descriptor(self, call: RoutedRequest) -> Response:
         """Register a descriptor, or replace its metadata."""
         check_topic_space(self._manifest, call.parameters.get("topic_space"))
         batch = self._build_row(call, decode_body(_REGISTER_DECODER, call.body))
@@ -157,7 +157,7 @@ class WriteHandlers:
             raise outcome
         return Response(encode_json(api.RegisterResponse(batch.key_data.hex())))
 
-    async def _register_batch(self, call: Call) -> Response:
+    async def _register_batch(self, call: RoutedRequest) -> Response:
         """Register up to 10,000 descriptors. Not atomic."""
         check_topic_space(self._manifest, call.parameters.get("topic_space"))
         slices = []
@@ -171,20 +171,20 @@ class WriteHandlers:
         outcomes = await self._register_rows(call, batch)
         return await self._report_outcomes(batch.key_data, outcomes, is_deletion=False)
 
-    async def _delete_descriptor(self, call: Call) -> Response:
+    async def _delete_descriptor(self, call: RoutedRequest) -> Response:
         """Delete a descriptor."""
         (outcome,) = await self._delete_keys(call, [parse_id(call.get_path_id())])
         if isinstance(outcome, TopicringError):
             raise outcome
         return Response(encode_json(api.DeleteResponse(outcome == RowOutcome.APPLIED)))
 
-    async def _delete_batch(self, call: Call) -> Response:
+    async def _delete_batch(self, call: RoutedRequest) -> Response:
         """Delete up to 10,000 descriptors. Not atomic."""
         keys = await self._decode_keys(call)
         outcomes = await self._delete_keys(call, keys) if keys else []
         return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=True)
 
-    async def _delete_source(self, call: Call) -> Response:
+    async def _delete_source(self, call: RoutedRequest) -> Response:
         """Delete a publisher's descriptors of one source. Not atomic."""
         source, kept_id, publisher = map(call.parameters.get, ("source", "except", "publisher"))
         if source is None:
@@ -208,7 +208,7 @@ class WriteHandlers:
         body = b"%b,%b" % (batch.body[:-1], encode_json(fields)[1:])
         return Response(body, 207 if is_partial else 200)
 
-    async def _compute_ids(self, call: Call) -> Response:
+    async def _compute_ids(self, call: RoutedRequest) -> Response:
         """Return the ids that a registration would give these descriptors. Write nothing."""
         keys, own_name = [], call.get_claims().publisher
         for _, request in _BATCH_REGISTER_DECODER.decode_slices(call.body):
@@ -223,7 +223,7 @@ class WriteHandlers:
         outcomes = [RowOutcome.APPLIED] * (len(key_data) // KEY_BYTES)
         return await self._report_outcomes(key_data, outcomes, is_deletion=False)
 
-    async def _cancel_request(self, call: Call) -> Response:
+    async def _cancel_request(self, call: RoutedRequest) -> Response:
         """Keep the write with this Idempotency-Key from changing these descriptors from now on."""
         if b"idempotency-key" not in call.request.headers:
             raise InvalidRequestError(
@@ -236,7 +236,7 @@ class WriteHandlers:
             outcomes = await self._coordinator.cancel_request(keys, _build_scoped_id(call), timeout)
         return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=False)
 
-    async def _register_rows(self, call: Call, batch: DescriptorBatch) -> list[RowResult]:
+    async def _register_rows(self, call: RoutedRequest, batch: DescriptorBatch) -> list[RowResult]:
         claims, refund_rows = call.get_claims(), None
         if claims.quota or claims.write_rate:
             charge = Charge(claims.publisher, len(batch), claims.quota, claims.write_rate)
@@ -249,7 +249,7 @@ class WriteHandlers:
             refund_rows(count)
         return results
 
-    async def _decode_keys(self, call: Call) -> list[bytes]:
+    async def _decode_keys(self, call: RoutedRequest) -> list[bytes]:
         keys = []
         for first_index, request in _BATCH_DELETE_DECODER.decode_slices(call.body):
             for index, text in enumerate(request.ids, first_index):
@@ -263,7 +263,7 @@ class WriteHandlers:
             await self._coordinator.admission.yield_to_queries()
 
     def _build_batch(
-        self, call: Call, items: Sequence[api.RegisterRequest], first_index: int
+        self, call: RoutedRequest, items: Sequence[api.RegisterRequest], first_index: int
     ) -> DescriptorBatch:
         claims = call.get_claims()
         try:
@@ -283,11 +283,11 @@ class WriteHandlers:
                     raise type(error)(f"descriptors[{index}].{error}") from None
             raise
 
-    def _build_row(self, call: Call, item: api.RegisterRequest) -> DescriptorBatch:
+    def _build_row(self, call: RoutedRequest, item: api.RegisterRequest) -> DescriptorBatch:
         publisher = _resolve_publisher(call.get_claims(), item.publisher)
         return build_row(self._manifest, publisher, item.vector, item.source, item.metadata)
 
-    async def _delete_keys(self, call: Call, keys: list[bytes]) -> list[RowResult]:
+    async def _delete_keys(self, call: RoutedRequest, keys: list[bytes]) -> list[RowResult]:
         claims = call.get_claims()
         publisher = None if claims.is_administrator else claims.publisher
         outcomes = await self._coordinator.delete(

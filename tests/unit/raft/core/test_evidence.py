@@ -33,7 +33,7 @@ def add_watermark(evidence, name):
 def test_watermark_of_a_vacant_slot_does_not_vouch(is_vacant):
     configuration = Configuration(1, MEMBERS[:3], Settings(vacant_ids=(ord("b"),) * is_vacant))
     electors = {"a": INTACT, "b": add_watermark(EMPTY, "b"), "c": EMPTY}
-    assert rules.has_vouching_electors(configuration, (1, 5), electors) != is_vacant
+    assert rules.has_log_evidence(configuration, (1, 5), electors) != is_vacant
 
 
 @pytest.mark.parametrize("last_index", [1, 2])
@@ -45,7 +45,7 @@ def test_one_copy_does_not_suffice_even_for_the_first_state_of_a_ring(last_index
 
 def test_watermarks_do_not_replace_three_lost_copies():
     electors = {name: add_watermark(EMPTY if name > "b" else INTACT, name) for name in "abcde"}
-    assert not rules.has_vouching_electors(Configuration(1, MEMBERS), (1, 5), electors)
+    assert not rules.has_log_evidence(Configuration(1, MEMBERS), (1, 5), electors)
 
 
 @pytest.mark.parametrize(("old_names", "expected"), [("abc", False), ("abce", True)])

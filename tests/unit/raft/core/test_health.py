@@ -3,8 +3,10 @@ from topicring.model.impairment import Impairment
 from topicring.protocol.raft_messages import Append, Status
 
 
-def get_verdicts(group):
-    return {server.id: server.local.verdict for server in group.running if server.local.verdict}
+def get_impairments(group):
+    return {
+        server.id: server.local.impairment for server in group.running if server.local.impairment
+    }
 
 
 def block_entries(group, *member_ids):
@@ -20,10 +22,10 @@ def test_member_that_answers_but_does_not_append_releases_its_lease():
     group = Group(5, 1).start()
     block_entries(group, 6)
     assert group.commit_write(bytes(100_000)) < TIMING.max_lag + 1.0
-    assert get_verdicts(group) == {6: Impairment.SLOW_APPENDS} and not group[6].has_lease
+    assert get_impairments(group) == {6: Impairment.SLOW_APPENDS} and not group[6].has_lease
     assert group.commit_write() < 0.01
     group.intercept_messages(lambda *_: False)
-    group.run_until(lambda: group[6].has_lease and not get_verdicts(group))
+    group.run_until(lambda: group[6].has_lease and not get_impairments(group))
 
 
 def test_release_does_not_end_the_wait_for_a_later_lease():
@@ -54,11 +56,11 @@ def test_hanging_disks_of_a_minority_are_found_and_taken_back():
         group[member_id].sync_delay = 20.0
     group.commit_write()
     group.run_for(5)
-    assert get_verdicts(group) == dict.fromkeys([1, 2], Impairment.SLOW_DISK)
+    assert get_impairments(group) == dict.fromkeys([1, 2], Impairment.SLOW_DISK)
     group.run_for(7)  # A learner may defer its sync.
-    assert get_verdicts(group) == dict.fromkeys([1, 2, 6], Impairment.SLOW_DISK)
+    assert get_impairments(group) == dict.fromkeys([1, 2, 6], Impairment.SLOW_DISK)
     assert not (group[2].has_lease or group[6].has_lease)
-    group.run_until(lambda: not get_verdicts(group) and all(s.has_lease for s in group.running))
+    group.run_until(lambda: not get_impairments(group) and all(s.has_lease for s in group.running))
 
 
 def test_nobody_is_blamed_if_all_disks_are_slow():
@@ -67,7 +69,7 @@ def test_nobody_is_blamed_if_all_disks_are_slow():
         server.sync_delay = group.rng.uniform(3.0, 5.0)
     for _ in range(5):
         group[1].propose()
-        assert not group.run_for(6, lambda: get_verdicts(group))
+        assert not group.run_for(6, lambda: get_impairments(group))
 
 
 def test_nobody_is_blamed_if_half_of_the_members_are_impaired():
@@ -76,14 +78,14 @@ def test_nobody_is_blamed_if_half_of_the_members_are_impaired():
         group[member_id].local.reported_impairment = Impairment.NO_INBOUND_LINKS
     group.run_for(3)
     assert not group.run_for(10, lambda: not all(server.has_lease for server in group.running))
-    assert not get_verdicts(group)
+    assert not get_impairments(group)
 
 
 def test_silent_member_is_not_blamed_for_its_disk():
     group = Group(5, 1).start()
     group.commit_write()
     group[6].paused_until = group.now + 12
-    assert not group.run_for(20, lambda: get_verdicts(group))
+    assert not group.run_for(20, lambda: get_impairments(group))
 
 
 def test_impaired_voter_does_not_win_an_election():

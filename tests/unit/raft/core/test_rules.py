@@ -30,7 +30,7 @@ MUTATIONS = {
         lambda _, names: len(names) > 3,
         recovery.test_recovery_needs_the_peer_with_the_last_intact_copy,
     ),
-    "has_vouching_electors": (allow_all, recovery.test_no_recovery_after_three_disks_are_lost),
+    "has_log_evidence": (allow_all, recovery.test_no_recovery_after_three_disks_are_lost),
     "has_published_configuration": (
         allow_all,
         recovery.test_no_recovery_from_a_log_that_ends_before_a_range_record,

@@ -53,8 +53,8 @@ async def test_learner_needs_one_snapshot_during_a_bulk_load(cluster):
     learner.drive.mean_latency = 0.2
     snapshot_sizes = []
 
-    def decode_snapshot(segments):
-        snapshot_sizes.append(len(commands := list(segments)))
+    def decode_snapshot(chunks):
+        snapshot_sizes.append(len(commands := list(chunks)))
         return commands
 
     learner.machine.decode_snapshot = decode_snapshot

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from tests.support.raft.cluster import Server, run_in_simulation
 from tests.support.simulation.runtime import SimulatedRuntime
 from topicring.model.errors import UnavailableError
-from topicring.protocol.raft_methods import ChunkRequest
-from topicring.raft.driver.transfer import MAX_CHUNK_BYTES, SnapshotSource, fetch_chunks
+from topicring.protocol.raft_methods import TransferPartRequest
+from topicring.raft.driver.transfer import MAX_PART_BYTES, SnapshotSource, fetch_parts
 from topicring.transport.frames import PROTOCOL_VERSION
 
 
@@ -21,29 +21,31 @@ def set_version(version):
 
 def fetch_snapshot(receiver, leader):
     term, source = leader.log.term, leader.endpoint.local
-    request = ChunkRequest(1, leader.id, receiver.id, 1, term, leader.id, 0, 0, MAX_CHUNK_BYTES)
+    request = TransferPartRequest(
+        1, leader.id, receiver.id, 1, term, leader.id, 0, 0, MAX_PART_BYTES
+    )
 
-    async def collect_chunks():
+    async def collect_parts():
         runtime = SimulatedRuntime(receiver.process)
-        return [x async for x in fetch_chunks(runtime, receiver.endpoint, source, request, 10.0)]
+        return [x async for x in fetch_parts(runtime, receiver.endpoint, source, request, 10.0)]
 
-    return receiver.process.run(collect_chunks())
+    return receiver.process.run(collect_parts())
 
 
 async def fetch_snapshot_after_lost_reply(receiver, leader):
-    serve_chunk, requests = SnapshotSource.serve_chunk, []
+    serve_part, requests = SnapshotSource.serve_part, []
 
     async def serve_and_disconnect(source, request):
-        chunk = await serve_chunk(source, request)
+        part = await serve_part(source, request)
         if not requests:
             leader.endpoint.close_bulk_links()
         requests.append(request)
-        return chunk
+        return part
 
-    with mock.patch.object(SnapshotSource, "serve_chunk", serve_and_disconnect):
-        chunks = await fetch_snapshot(receiver, leader)
+    with mock.patch.object(SnapshotSource, "serve_part", serve_and_disconnect):
+        parts = await fetch_snapshot(receiver, leader)
     assert len(requests) == 2
-    return chunks
+    return parts
 
 
 @run_in_simulation
@@ -58,7 +60,7 @@ async def test_downgraded_member_gets_no_snapshot_of_an_upgraded_group(cluster):
 
 
 @run_in_simulation
-async def test_repeated_last_chunk_is_accepted(cluster):
+async def test_repeated_last_part_is_accepted(cluster):
     await cluster.found_group()
     expected = await fetch_snapshot(cluster[3], cluster[1])
     assert await fetch_snapshot_after_lost_reply(cluster[2], cluster[1]) == expected

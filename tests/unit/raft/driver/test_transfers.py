@@ -21,8 +21,8 @@ async def found_loaded_group(cluster):
 
 
 def record_requests():
-    serve_chunk = SnapshotSource.serve_chunk
-    return mock.patch.object(SnapshotSource, "serve_chunk", autospec=True, side_effect=serve_chunk)
+    serve_part = SnapshotSource.serve_part
+    return mock.patch.object(SnapshotSource, "serve_part", autospec=True, side_effect=serve_part)
 
 
 def list_requests(recorder):
@@ -139,8 +139,8 @@ async def test_crash_loop_downloads_ever_more_rarely_until_memory_is_added(clust
     await found_loaded_group(cluster)
     crashes = []
 
-    def crash_on_decode(machine, segments):
-        if commands := list(segments):
+    def crash_on_decode(machine, chunks):
+        if commands := list(chunks):
             crashes.append(len(commands))
             cluster[6].process.kill()
         return commands
@@ -186,7 +186,7 @@ async def test_idle_member_gives_back_the_space_of_a_state_that_has_shrunk(clust
 @run_in_simulation
 async def test_failed_capture_is_not_the_end_of_a_snapshot(cluster):
     await found_loaded_group(cluster)
-    failures, serve_chunk = [MemoryError()], SnapshotSource.serve_chunk
+    failures, serve_part = [MemoryError()], SnapshotSource.serve_part
 
     def capture_snapshot(machine):
         for index, command in enumerate(list(machine.commands)):
@@ -196,13 +196,13 @@ async def test_failed_capture_is_not_the_end_of_a_snapshot(cluster):
 
     async def lose_error_reply(source, request):
         try:
-            return await serve_chunk(source, request)
+            return await serve_part(source, request)
         except MemoryError:
-            return await serve_chunk(source, request)  # As the receiver does after a reset.
+            return await serve_part(source, request)  # As the receiver does after a reset.
 
     with (
         mock.patch.object(ListMachine, "capture_snapshot", capture_snapshot),
-        mock.patch.object(SnapshotSource, "serve_chunk", lose_error_reply),
+        mock.patch.object(SnapshotSource, "serve_part", lose_error_reply),
     ):
         learner = await add_learner(cluster)
         await cluster.wait_until(lambda: learner.machine.commands)
