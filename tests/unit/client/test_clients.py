@@ -297,4 +297,4 @@ def test_client_and_its_commands_load_nothing_of_the_server(module):
     assert not modules & {"numba", "numpy", "aiohttp", "asyncio", "rich", "cryptography"}
     modules -= {"topicring.runtime", "topicring.runtime.files"}  # Import only the standard library.
     packages = {name.split(".")[1] for name in modules if name.startswith("topicring.")}
-    assert packages == {"cli", "client", "model", "curve"}
+    assert packages == {"cli", "client", "files", "model", "curve"}
