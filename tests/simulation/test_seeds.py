@@ -15,7 +15,7 @@ from tests.support.simulation.mistaken_recovery import MISTAKEN_RECOVERY
 from tests.support.simulation.rollbacks import ROLLBACK_FAULTS
 from tests.support.simulation.run import apply_load, run_scenario, start_ring
 from tests.support.simulation.scenario import generate_scenario
-from topicring.transport.calls import Call
+from topicring.transport.calls import PendingCall
 
 
 def test_ring_without_faults_splits_and_answers_every_query_in_full():
@@ -113,7 +113,7 @@ def test_cycle_through_a_pending_call_is_collected():
     def handle_reply(argument, result):
         pass
 
-    handle_reply.pending_call = Call(None, 0.0, handle_reply, None)
+    handle_reply.pending_call = PendingCall(None, 0.0, handle_reply, None)
     reference = weakref.ref(handle_reply)
     del handle_reply
     gc.collect()

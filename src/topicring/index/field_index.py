@@ -31,7 +31,7 @@ MAX_HASHED_SOURCES = 3
 
 
 def estimate_build_work(segment: Segment, field_count: int) -> int:
-    """Return the work of building `field_count` indexes, in the units of `index.filtered_search`."""
+    """Return the work to build `field_count` indexes, in the units of `index.filtered_search`."""
     row_work = PAYLOAD_WORK * len(segment.states)
     return field_count * (row_work + segment.payload_bytes // BYTES_PER_WORK)
 
