@@ -5,7 +5,7 @@ import pytest
 from tests.support.simulation.script import run_script
 from topicring.model.errors import UnavailableError
 from topicring.replica.reads import freshness
-from topicring.storage.disk import DiskFailedError
+from topicring.storage.errors import DiskFailedError
 
 
 @pytest.mark.parametrize("is_quorum_read", [False, True])

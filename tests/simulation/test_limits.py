@@ -8,7 +8,7 @@ import pytest
 from tests.simulation.test_health import get_key, get_voters, limit_write_stall, register_batch
 from tests.support.simulation.script import define_script_test
 from topicring.model.errors import InsufficientStorageError
-from topicring.storage.disk import DiskFailedError
+from topicring.storage.errors import DiskFailedError
 
 
 def set_available_memory(node, byte_count):

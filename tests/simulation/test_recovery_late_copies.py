@@ -18,7 +18,7 @@ from tests.support.simulation.recovery_harness import (
 )
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.raft.driver.snapshots import SnapshotManager
-from topicring.storage.disk import DiskFailedError
+from topicring.storage.errors import DiskFailedError
 from topicring.transport.endpoint import Endpoint
 
 # ruff: noqa: F811

@@ -15,7 +15,7 @@ from tests.support.simulation.recovery_harness import (
 )
 from topicring.fencing.quarantine_store import QuarantineStore
 from topicring.model.errors import UnavailableError
-from topicring.storage.disk import DiskFailedError
+from topicring.storage.errors import DiskFailedError
 
 # ruff: noqa: F811
 

@@ -5,7 +5,8 @@ import enum
 
 import msgspec
 
-from topicring.storage.disk import CorruptDataError, Disk, Identity, StoredReplica
+from topicring.storage.disk import Disk, Identity, StoredReplica
+from topicring.storage.errors import CorruptDataError
 
 _VALUE_NAME = "copy-origins-v1"  # The suffix is the format version.
 

@@ -28,7 +28,8 @@ from topicring.replica.ownership import predict_replica_ownership
 from topicring.replica.replica import Replica
 from topicring.replica.state.range_state import RangeState
 from topicring.runtime.tasks import TaskSet, gather_results
-from topicring.storage.disk import DiskFailedError, StoredReplica
+from topicring.storage.disk import StoredReplica
+from topicring.storage.errors import DiskFailedError
 
 logger = logging.getLogger(__name__)
 

@@ -10,7 +10,8 @@ from topicring.model.errors import UnavailableError
 from topicring.model.ring import PeerInfo, RingId
 from topicring.protocol.gossip_messages import SharedItem
 from topicring.runtime.tasks import Signal
-from topicring.storage.disk import Disk, DiskFailedError
+from topicring.storage.disk import Disk
+from topicring.storage.errors import DiskFailedError
 
 logger = logging.getLogger(__name__)
 

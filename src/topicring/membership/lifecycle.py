@@ -36,7 +36,8 @@ from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
 from topicring.replica.state.range_state import RangeState
 from topicring.runtime.tasks import Signal, TaskSet
-from topicring.storage.disk import DiskFailedError, Identity, StoredReplica
+from topicring.storage.disk import Identity, StoredReplica
+from topicring.storage.errors import DiskFailedError
 from topicring.transport.hello import DuplicateNameError
 
 logger = logging.getLogger(__name__)

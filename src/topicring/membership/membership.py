@@ -33,7 +33,8 @@ from topicring.protocol.membership_messages import (
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import TaskSet
-from topicring.storage.disk import DiskFailedError, StoredReplica
+from topicring.storage.disk import StoredReplica
+from topicring.storage.errors import DiskFailedError
 
 logger = logging.getLogger(__name__)
 

@@ -16,7 +16,8 @@ from topicring.gossip.range_map import RangeMap
 from topicring.health.liveness import probe_members
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.runtime.tasks import run_concurrently
-from topicring.storage.disk import Disk, DiskFailedError
+from topicring.storage.disk import Disk
+from topicring.storage.errors import DiskFailedError
 from topicring.transport.endpoint import Endpoint
 
 _VALUE_NAME = "unknown-slots-v1"  # The suffix is the format version.

@@ -31,7 +31,8 @@ from topicring.replica.replica import Replica
 from topicring.replica.state.history import RequestHistory, filter_records
 from topicring.replica.state.machine import apply_command
 from topicring.replica.state.range_state import RangeState
-from topicring.storage.disk import CorruptDataError, DiskFailedError, Identity, StoredReplica
+from topicring.storage.disk import Identity, StoredReplica
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 
 # Covers replaying a log and writing a snapshot.
 COPY_TIMEOUT = 120.0

@@ -23,7 +23,7 @@ from topicring.recovery.survey import SurveyedCopy, fetch_survey_replies
 from topicring.replica.context import ReplicaContext
 from topicring.replica.ownership import predict_ownership
 from topicring.replica.state.range_state import RangeState
-from topicring.storage.disk import CorruptDataError
+from topicring.storage.errors import CorruptDataError
 
 logger = logging.getLogger(__name__)
 

@@ -21,7 +21,7 @@ from topicring.replica.context import ReplicaContext
 from topicring.replica.state.machine import RangeMachine
 from topicring.runtime.diagnostics import ActiveWarning, format_bytes
 from topicring.runtime.tasks import Signal
-from topicring.storage.disk import DiskFailedError
+from topicring.storage.errors import DiskFailedError
 
 logger = logging.getLogger(__name__)
 

@@ -28,7 +28,7 @@ from topicring.model.errors import (
 )
 from topicring.runtime.files import is_out_of_space, path_exists, write_private_file
 from topicring.runtime.tasks import TaskSet
-from topicring.storage.disk import DiskFailedError
+from topicring.storage.errors import DiskFailedError
 
 logger = logging.getLogger(__name__)
 

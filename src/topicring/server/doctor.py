@@ -25,7 +25,7 @@ from topicring.raft.core.health import MIN_BYTES_PER_SECOND
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.replica.context import ReplicaContext
 from topicring.runtime.diagnostics import format_bytes
-from topicring.storage.disk import DiskFailedError
+from topicring.storage.errors import DiskFailedError
 from topicring.transport.hello import PROBE_PADDING_BYTES
 
 

@@ -40,7 +40,7 @@ from topicring.server.startup import announce_startup_in_thread, may_hold_copy
 from topicring.server.streams import QueuedOutput, replace_standard_error
 from topicring.server.tls_contexts import HttpsContext, PeerContexts
 from topicring.storage import watermark
-from topicring.storage.disk import DiskFailedError
+from topicring.storage.errors import DiskFailedError
 from topicring.storage.sqlite_disk import SqliteDisk
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.frames import PROTOCOL_VERSION

@@ -19,7 +19,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from topicring.model.errors import InvalidRequestError, UnavailableError
 from topicring.runtime.files import write_private_file
-from topicring.storage.disk import DiskFailedError
+from topicring.storage.errors import DiskFailedError
 from topicring.trust.authority import SECONDS_PER_DAY
 from topicring.trust.credentials import Credentials
 

@@ -7,17 +7,8 @@ from typing import Protocol
 
 import msgspec
 
-from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, MemberId, RingId
 from topicring.protocol.raft_state import Entry, HardState, IdOrigin, Position, SnapshotPoint
-
-
-class CorruptDataError(TopicringError):
-    """Stored data fails a checksum, or is incomplete."""
-
-
-class DiskFailedError(TopicringError):
-    """A write or an fsync failed. What the disk holds is unknown until the next `load`."""
 
 
 class Identity(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

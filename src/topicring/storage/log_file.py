@@ -19,7 +19,8 @@ from msgspec.structs import replace
 
 from topicring.protocol.raft_state import Entry, HardState
 from topicring.runtime.files import find_status
-from topicring.storage.disk import CorruptDataError, Identity
+from topicring.storage.disk import Identity
+from topicring.storage.errors import CorruptDataError
 from topicring.storage.records import decode_record, encode_record
 from topicring.storage.snapshot_file import COMPRESSION_LEVEL, SnapshotFile
 

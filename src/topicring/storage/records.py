@@ -7,8 +7,7 @@ import struct
 
 import xxhash
 
-from topicring.model.errors import TopicringError
-from topicring.storage.disk import CorruptDataError
+from topicring.storage.errors import CorruptDataError, UnsupportedFormatError
 
 # Every earlier version decodes as this one does, with defaults for the fields that it lacks.
 FORMAT_VERSION = 4
@@ -17,10 +16,6 @@ FORMAT_VERSION = 4
 RECORD_VERSION = 2
 
 _ENVELOPE = struct.Struct("<QH")
-
-
-class UnsupportedFormatError(TopicringError):
-    """The data is intact, but a newer release wrote it. It must not be quarantined."""
 
 
 def encode_record(label: str, payload: bytes, version: int | None = None) -> bytes:

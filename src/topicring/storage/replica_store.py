@@ -18,13 +18,8 @@ from typing import TypeVar
 
 from topicring.protocol.raft_state import Entry, HardState
 from topicring.runtime import files
-from topicring.storage.disk import (
-    CorruptDataError,
-    DiskFailedError,
-    Identity,
-    Snapshot,
-    StoredReplica,
-)
+from topicring.storage.disk import Identity, Snapshot, StoredReplica
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.storage.file_descriptors import retry_without_descriptors
 from topicring.storage.log_file import LogFile, Trailer
 from topicring.storage.snapshot_file import (

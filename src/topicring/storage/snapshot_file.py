@@ -15,7 +15,8 @@ import zstandard
 from topicring.model.ring import MemberId
 from topicring.protocol.raft_state import SnapshotPoint
 from topicring.runtime.files import find_status, get_next_numbered_path, list_paths, write_file
-from topicring.storage.disk import CorruptDataError, DiskFailedError, Snapshot
+from topicring.storage.disk import Snapshot
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.storage.records import decode_record, encode_record
 
 # Level 1 adds entropy coding, which doubles the time and saves under a tenth of keys and vectors.

@@ -21,15 +21,8 @@ from urllib.parse import quote
 from topicring.model.errors import TopicringError
 from topicring.protocol.raft_state import Entry, HardState
 from topicring.runtime import files
-from topicring.storage.disk import (
-    CorruptDataError,
-    DiskFailedError,
-    DiskSpace,
-    Identity,
-    Snapshot,
-    Spool,
-    StoredReplica,
-)
+from topicring.storage.disk import DiskSpace, Identity, Snapshot, Spool, StoredReplica
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.storage.file_descriptors import retry_without_descriptors
 from topicring.storage.records import FORMAT_VERSION, decode_record, encode_record
 from topicring.storage.replica_store import ReplicaStore

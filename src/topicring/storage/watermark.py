@@ -14,7 +14,7 @@ from urllib.parse import quote
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.runtime import files
 from topicring.runtime.host import is_on_tmpfs, read_boot_id
-from topicring.storage.disk import CorruptDataError
+from topicring.storage.errors import CorruptDataError
 from topicring.storage.records import decode_record, encode_record
 
 logger = logging.getLogger(__name__)

@@ -5,7 +5,8 @@ import pytest
 from tests.support.simulation.disk import Drive, SimulatedDisk
 from tests.support.simulation.selftest_harness import run_in_simulator, start_process
 from topicring.protocol.raft_state import Configuration, Entry, HardState, SnapshotPoint
-from topicring.storage.disk import CorruptDataError, DiskFailedError, Identity, Snapshot
+from topicring.storage.disk import Identity, Snapshot
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 
 
 def build_snapshot(index):

@@ -8,13 +8,8 @@ from dataclasses import dataclass, field, replace
 
 import msgspec
 
-from topicring.storage.disk import (
-    CorruptDataError,
-    DiskFailedError,
-    DiskSpace,
-    Snapshot,
-    StoredReplica,
-)
+from topicring.storage.disk import DiskSpace, Snapshot, StoredReplica
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 
 _READ_OPERATIONS = ("load", "read_value", "close")
 _ENTRY_OVERHEAD_BYTES = 32

@@ -11,7 +11,7 @@ from topicring.model.errors import UnavailableError
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import PeerInfo
 from topicring.server.peer import Peer
-from topicring.storage.disk import DiskFailedError
+from topicring.storage.errors import DiskFailedError
 from topicring.transport.frames import PROTOCOL_VERSION
 
 logger = logging.getLogger(__name__)

@@ -3,7 +3,7 @@ import errno
 import pytest
 
 from topicring.runtime import files
-from topicring.storage.disk import DiskFailedError
+from topicring.storage.errors import DiskFailedError
 from topicring.storage.sqlite_disk import SqliteDisk
 
 

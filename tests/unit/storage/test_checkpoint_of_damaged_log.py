@@ -17,7 +17,7 @@ from tests.support.storage import (
 )
 from topicring.protocol.raft_state import HardState
 from topicring.storage import snapshot_file
-from topicring.storage.disk import CorruptDataError, DiskFailedError
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.storage.log_file import LogFile
 
 ENTRY_BYTES = 40_000  # The log exceeds SQLite's cache.

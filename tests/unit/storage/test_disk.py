@@ -17,8 +17,8 @@ from tests.support.storage import (
 )
 from topicring.protocol.raft_state import Entry, HardState
 from topicring.storage import records
-from topicring.storage.disk import DiskFailedError, Identity
-from topicring.storage.records import UnsupportedFormatError
+from topicring.storage.disk import Identity
+from topicring.storage.errors import DiskFailedError, UnsupportedFormatError
 from topicring.storage.sqlite_disk import DirectoryLockedError, SqliteDisk
 
 

@@ -22,7 +22,7 @@ from tests.support.storage import (
 )
 from topicring.protocol.raft_state import HardState
 from topicring.storage import file_descriptors
-from topicring.storage.disk import CorruptDataError, DiskFailedError
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.storage.log_file import LogFile
 
 

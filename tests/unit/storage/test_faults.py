@@ -23,7 +23,7 @@ from tests.support.storage import (
 )
 from tests.support.transport import limit_memory_growth
 from topicring.protocol.raft_state import HardState
-from topicring.storage.disk import CorruptDataError, DiskFailedError
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.storage.log_file import LogFile
 
 SPAWN = multiprocessing.get_context("spawn")

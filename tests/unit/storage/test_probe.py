@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from topicring.runtime import files
-from topicring.storage.disk import DiskFailedError
+from topicring.storage.errors import DiskFailedError
 from topicring.storage.sqlite_disk import SqliteDisk
 
 

@@ -3,7 +3,8 @@ import errno
 import pytest
 
 from topicring.protocol.raft_state import Configuration, SnapshotPoint
-from topicring.storage.disk import DiskFailedError, Snapshot
+from topicring.storage.disk import Snapshot
+from topicring.storage.errors import DiskFailedError
 from topicring.storage.file_descriptors import retry_without_descriptors
 from topicring.storage.snapshot_file import write_snapshot
 

@@ -19,7 +19,7 @@ from tests.support.storage import (
     read_state,
 )
 from topicring.storage import log_file
-from topicring.storage.disk import CorruptDataError, DiskFailedError
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 
 
 def damage_file(directory, pattern, offset):

@@ -15,7 +15,7 @@ from topicring.protocol.raft_state import HardState, IdOrigin
 from topicring.raft.driver import watermark as member_watermark
 from topicring.raft.driver.startup import create_founder, load_replica
 from topicring.storage import records, watermark
-from topicring.storage.disk import DiskFailedError
+from topicring.storage.errors import DiskFailedError
 from topicring.storage.sqlite_disk import SqliteDisk
 from topicring.storage.watermark import PeerRunningError, WatermarkFile
 

@@ -26,7 +26,8 @@ from topicring.raft.driver.transfer import (
 )
 from topicring.runtime.diagnostics import ActiveWarning, format_bytes
 from topicring.runtime.environment import Runtime
-from topicring.storage.disk import Disk, DiskFailedError, Snapshot, Spool
+from topicring.storage.disk import Disk, Snapshot, Spool
+from topicring.storage.errors import DiskFailedError
 from topicring.storage.snapshot_file import ChunkFile
 
 logger = logging.getLogger(__name__)

@@ -38,7 +38,8 @@ from topicring.raft.driver.transfer import SnapshotSource
 from topicring.raft.driver.writer import LogWriter
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import Signal, TaskSet
-from topicring.storage.disk import Disk, DiskFailedError, Snapshot, StoredReplica
+from topicring.storage.disk import Disk, Snapshot, StoredReplica
+from topicring.storage.errors import DiskFailedError
 
 _TIMER_RESOLUTION = 0.001  # uvloop rounds delays to this, also downward.
 _MIN_STALL = 0.05

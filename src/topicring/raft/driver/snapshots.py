@@ -13,7 +13,8 @@ from topicring.raft.driver.download import SnapshotDownloader
 from topicring.raft.driver.messenger import Messenger
 from topicring.raft.driver.writer import LogWriter
 from topicring.runtime.environment import Runtime
-from topicring.storage.disk import CorruptDataError, Disk, DiskSpace, Snapshot
+from topicring.storage.disk import Disk, DiskSpace, Snapshot
+from topicring.storage.errors import CorruptDataError
 
 logger = logging.getLogger(__name__)
 

@@ -12,7 +12,8 @@ from topicring.protocol.raft_state import Configuration, HardState, IdOrigin, Sn
 from topicring.raft.core.modes import set_best_mode
 from topicring.raft.driver import watermark
 from topicring.raft.driver.watermark import Watermark
-from topicring.storage.disk import CorruptDataError, Disk, Identity, Snapshot, StoredReplica
+from topicring.storage.disk import Disk, Identity, Snapshot, StoredReplica
+from topicring.storage.errors import CorruptDataError
 
 logger = logging.getLogger(__name__)
 

@@ -13,13 +13,8 @@ from topicring.raft.core.node import Node
 from topicring.raft.driver.watermark import build_watermark, decode_watermark, write_watermark
 from topicring.runtime.diagnostics import ActiveWarning
 from topicring.runtime.tasks import Signal
-from topicring.storage.disk import (
-    CorruptDataError,
-    Disk,
-    DiskFailedError,
-    Snapshot,
-    StoredReplica,
-)
+from topicring.storage.disk import Disk, Snapshot, StoredReplica
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 
 logger = logging.getLogger(__name__)
 

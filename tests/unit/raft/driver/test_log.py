@@ -8,7 +8,7 @@ from tests.support.raft.cluster import run_in_simulation
 from tests.support.simulation.network import Partition
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.raft.core.errors import NotLeaderError
-from topicring.storage.disk import DiskFailedError
+from topicring.storage.errors import DiskFailedError
 
 
 @run_in_simulation
