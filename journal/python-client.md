@@ -3,6 +3,18 @@
 `topicring query` must finish within 300 ms, and the blocking and asyncio clients must make the same
 retry decisions, because those decide whether a failure may be reported as "nothing was written".
 
+## One definition of the methods
+
+The two clients repeated 190 lines of signatures and docstrings. `Client` now defines each method once, as an
+operation without I/O under a decorator, and `AsyncClient` wraps the same operation with `ParamSpec`.
+
+| Option, tried on a small class | mypy, Pyright, `help` | Jedi 0.20 on source files |
+|---|---|---|
+| **Decorated methods in `Client`, wrapped by `AsyncClient`** | Everything | `Client`: parameters, docstring and the result's attributes. `AsyncClient`: no parameters or docstring. |
+| Functions in a module, wrapped by both clients | Everything | No parameters or docstring for either |
+| A descriptor in a base class, overloaded on the client's type | Everything in Pyright; the others were not tried | Parameters and docstring, but not the result's attributes |
+| A generated `AsyncClient` (not tried) | Everything | Everything, but the 190 lines stay, with a generator and a check that it has run |
+
 ## The blocking HTTP library
 
 Wall time of a whole process: median (and range) of 9 alternating runs, with Python 3.11 on a

@@ -1,18 +1,27 @@
-"""The asyncio client: a shell that performs the I/O of the shared procedures."""
+"""The asyncio client: it runs the operations of `Client` on an event loop."""
 
 import asyncio
+import inspect
 import time
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from ssl import SSLContext
-from typing import Self, TypeVar, cast
+from types import GenericAlias
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
-from topicring.client import bulk, procedures, queries, settlement, source_deletion
+from topicring.client import bulk
 from topicring.client.async_transport import AsyncTransport
+from topicring.client.base import (
+    BaseClient,
+    Batches,
+    PageFetcher,
+    copy_signature,
+    get_result_type,
+)
 from topicring.client.effects import HttpRequest, Procedure, Reply
-from topicring.client.encoding import Metadata, Vector
-from topicring.client.retry import Session
+from topicring.client.sync_client import Client
 from topicring.model import api
 
+P = ParamSpec("P")
 T = TypeVar("T")
 
 # A cancellation takes one iteration of the event loop for each nested task.
@@ -21,22 +30,72 @@ _CANCELLATION_ITERATIONS = 4
 _SLOW_INPUT_DURATION = 0.25
 
 
-class AsyncClient:
+def _wrap_procedure(
+    method: Callable[Concatenate[Client, P], T],
+) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
+    operation: Callable[..., Procedure[T]] = inspect.unwrap(method)
+
+    async def run_procedure(client: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return await client._run_procedure(operation(client, *args, **kwargs))
+
+    copy_signature(operation, run_procedure, "AsyncClient", get_result_type(operation))
+    return run_procedure
+
+
+def _wrap_batches(
+    method: Callable[Concatenate[Client, P], list[T]],
+) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, list[T]]]:
+    operation: Callable[..., Batches[T]] = inspect.unwrap(method)
+
+    async def run_batches(client: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> list[T]:
+        batches = operation(client, *args, **kwargs)
+        await client._run_batches(batches.write, batches.concurrency)
+        return batches.collect_results()
+
+    copy_signature(
+        operation, run_batches, "AsyncClient", GenericAlias(list, get_result_type(operation))
+    )
+    return run_batches
+
+
+def _wrap_listing(
+    method: Callable[Concatenate[Client, P], Iterator[api.Descriptor]],
+) -> Callable[Concatenate["AsyncClient", P], AsyncIterator[api.Descriptor]]:
+    operation: Callable[..., PageFetcher] = inspect.unwrap(method)
+
+    async def iterate_pages(
+        client: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs
+    ) -> AsyncIterator[api.Descriptor]:
+        fetch_page, cursor = operation(client, *args, **kwargs), None
+        while True:
+            page = await client._run_procedure(fetch_page(cursor))
+            for descriptor in page.decode_descriptors():
+                yield descriptor
+            if (cursor := page.next_cursor) is None:
+                return
+
+    copy_signature(operation, iterate_pages, "AsyncClient", AsyncIterator[api.Descriptor])
+    return iterate_pages
+
+
+class AsyncClient(BaseClient):
     """`Client` for asyncio, with the same arguments and methods. Use it on one event loop."""
 
-    def __init__(
-        self,
-        urls: str | Iterable[str],
-        token: str | None = None,
-        *,
-        timeout: float | None = None,
-        ssl_context: SSLContext | None = None,
-        allow_insecure_token: bool = False,
-        topic_space: str | None = None,
-    ) -> None:
-        self._session = Session(urls, token, timeout, allow_insecure_token, topic_space=topic_space)
-        self.urls = tuple(self._session.urls)
-        self._transport = AsyncTransport(ssl_context)
+    query = _wrap_procedure(Client.query)
+    query_many = _wrap_procedure(Client.query_many)
+    register = _wrap_procedure(Client.register)
+    register_many = _wrap_batches(Client.register_many)
+    delete = _wrap_procedure(Client.delete)
+    delete_many = _wrap_batches(Client.delete_many)
+    delete_source = _wrap_procedure(Client.delete_source)
+    settle_writes = _wrap_procedure(Client.settle_writes)
+    get = _wrap_procedure(Client.get)
+    list_descriptors = _wrap_listing(Client.list_descriptors)
+    count_descriptors = _wrap_procedure(Client.count_descriptors)
+    check_deletions = _wrap_procedure(Client.check_deletions)
+    get_ring = _wrap_procedure(Client.get_ring)
+    get_exchange = _wrap_procedure(Client.get_exchange)
+    get_status = _wrap_procedure(Client.get_status)
 
     async def __aenter__(self) -> Self:
         return self
@@ -48,197 +107,8 @@ class AsyncClient:
         self._session.close_count += 1
         await self._transport.close()
 
-    async def query(
-        self,
-        vector: Vector | None = None,
-        k: int = api.DEFAULT_K,
-        *,
-        like: str | None = None,
-        filter: queries.Filter | None = None,
-        distinct: queries.Distinct | None = None,
-        max_distance: float | None = None,
-        after: queries.After | None = None,
-        allow_partial: bool = True,
-        explain: bool = False,
-        timeout: float | None = None,
-    ) -> api.QueryResponse:
-        """Return the `k` descriptors nearest to `vector`, or to the descriptor with id `like`.
-
-        `filter`, `distinct` and `max_distance` restrict which descriptors qualify, and `after`
-        takes the last hit of the previous page. See docs/http-api.md#query-options.
-
-        A partial answer emits PartialResultWarning; with `allow_partial=False` it raises
-        PartialResultError. `explain` fills `stats.searched_ranges`.
-        """
-        request = queries.build_request(k, explain, filter, distinct, max_distance, after)
-        procedure = queries.query_nearest(self._session, vector, like, request, timeout)
-        answer = await self._run_procedure(procedure)
-        queries.check_answers([answer], allow_partial)
-        return answer
-
-    async def query_many(
-        self,
-        vectors: Iterable[Vector],
-        k: int = api.DEFAULT_K,
-        *,
-        filter: queries.Filter | None = None,
-        distinct: queries.Distinct | None = None,
-        max_distance: float | None = None,
-        allow_partial: bool = True,
-        explain: bool = False,
-        timeout: float | None = None,
-    ) -> list[api.QueryResponse]:
-        """Like `query` for each row of a matrix of any length, in batches."""
-        request = queries.build_request(k, explain, filter, distinct, max_distance)
-        answers = await self._run_procedure(
-            queries.query_many(self._session, vectors, request, timeout)
-        )
-        queries.check_answers(answers, allow_partial)
-        return answers
-
-    async def register(
-        self,
-        vector: Vector,
-        source: str,
-        metadata: Metadata | None = None,
-        *,
-        timeout: float | None = None,
-    ) -> str:
-        """Register a descriptor, or replace its metadata. Return its id once it is on 3 disks."""
-        return await self._run_procedure(
-            procedures.register_descriptor(self._session, vector, source, metadata, timeout)
-        )
-
-    async def register_many(
-        self,
-        vectors: Iterable[Vector],
-        sources: Iterable[str],
-        metadata: Iterable[Metadata | None] | None = None,
-        *,
-        publishers: Iterable[str] | None = None,
-        batch_size: int = bulk.DEFAULT_BATCH_SIZE,
-        concurrency: int = bulk.DEFAULT_CONCURRENCY,
-        timeout: float | None = None,
-    ) -> list[str]:
-        """Register rows in concurrent batches. Return their ids, or raise BulkWriteError.
-
-        `publishers` names each row's publisher. Only an administrator can name another.
-        """
-        write = bulk.plan_registration(
-            self._session, vectors, sources, metadata, publishers, batch_size, timeout
-        )
-        return [result.id for result in await self._run_batches(write, concurrency)]
-
-    async def delete(self, descriptor_id: str, *, timeout: float | None = None) -> bool:
-        """Delete a descriptor. Return False if it was absent."""
-        return await self._run_procedure(
-            procedures.delete_descriptor(self._session, descriptor_id, timeout)
-        )
-
-    async def delete_many(
-        self,
-        ids: Iterable[str],
-        *,
-        batch_size: int = bulk.DEFAULT_BATCH_SIZE,
-        concurrency: int = bulk.DEFAULT_CONCURRENCY,
-        timeout: float | None = None,
-    ) -> list[bool]:
-        """Delete descriptors. Return whether each was present, or raise BulkWriteError."""
-        write = bulk.plan_deletion(self._session, ids, batch_size, timeout)
-        return [bool(result.deleted) for result in await self._run_batches(write, concurrency)]
-
-    async def delete_source(
-        self,
-        source: str,
-        *,
-        keep: str | None = None,
-        publisher: str | None = None,
-        timeout: float | None = None,
-    ) -> list[str]:
-        """Delete the descriptors of `source`, but not the one with id `keep`.
-
-        Return the deleted ids, or raise PartialDeletionError. `publisher` defaults to the token's.
-        """
-        return await self._run_procedure(
-            source_deletion.delete_source(self._session, source, keep, publisher, timeout)
-        )
-
-    async def settle_writes(self, *, timeout: float | None = None) -> None:
-        """Cancel this client's writes with an unknown outcome, or raise OutcomeUnknownError.
-
-        They may have taken effect already, but cannot after this returns. A later write of this
-        client does the same by itself for its own descriptors.
-        """
-        await self._run_procedure(settlement.settle_writes(self._session, timeout))
-
-    async def get(self, descriptor_id: str, *, timeout: float | None = None) -> api.Descriptor:
-        """Return a descriptor, or raise NotFoundError."""
-        return await self._run_procedure(
-            procedures.get_descriptor(self._session, descriptor_id, timeout)
-        )
-
-    async def list_descriptors(
-        self,
-        *,
-        publisher: str | None = None,
-        source: str | None = None,
-        key_range: api.KeyRange | None = None,
-        durable: bool = False,
-        page_size: int = api.MAX_PAGE_SIZE,
-        timeout: float | None = None,
-    ) -> AsyncIterator[api.Descriptor]:
-        """Iterate over the matching descriptors in id order, fetching one page at a time.
-
-        With `durable`, raise UnavailableError unless the listed state is on 3 disks.
-        """
-        cursor = None
-        while True:
-            page = await self._run_procedure(
-                procedures.get_page(
-                    self._session, cursor, page_size, publisher, source, timeout, durable, key_range
-                )
-            )
-            for descriptor in page.decode_descriptors():
-                yield descriptor
-            if (cursor := page.next_cursor) is None:
-                return
-
-    async def count_descriptors(
-        self, *, publisher: str | None = None, timeout: float | None = None
-    ) -> dict[str, int]:
-        """Return the count of each publisher that has descriptors, largest first."""
-        return await self._run_procedure(
-            procedures.count_descriptors(self._session, publisher, timeout)
-        )
-
-    async def check_deletions(
-        self,
-        since: dict[str, int] | None = None,
-        *,
-        skipped_ranges: Iterable[api.KeyRange] = (),
-        allow_partial: bool = False,
-        timeout: float | None = None,
-    ) -> api.DeletionCheck:
-        """Name the publishers with a deletion since the check whose `positions` are `since`."""
-        return await self._run_procedure(
-            procedures.check_deletions(self._session, since, skipped_ranges, allow_partial, timeout)
-        )
-
-    async def get_ring(self, *, timeout: float | None = None) -> api.Ring:
-        """Return the answering peer's map of the ring."""
-        return await self._run_procedure(
-            procedures.get_resource(self._session, "/v1/ring", api.Ring, timeout)
-        )
-
-    async def get_exchange(self, *, timeout: float | None = None) -> api.Exchange:
-        """Return the exchange's manifest."""
-        return await self._run_procedure(
-            procedures.get_resource(self._session, "/v1/exchange", api.Exchange, timeout)
-        )
-
-    async def get_status(self, *, memory: bool = False, timeout: float | None = None) -> api.Status:
-        """Return the answering peer's state; with `memory`, also its `pss_bytes`."""
-        return await self._run_procedure(procedures.get_status(self._session, memory, timeout))
+    def _create_transport(self, ssl_context: SSLContext | None) -> None:
+        self._transport = AsyncTransport(ssl_context)
 
     async def _run_procedure(self, procedure: Procedure[T], is_batch: bool = False) -> T:
         reply: Reply | None = None
@@ -262,7 +132,7 @@ class AsyncClient:
         finally:
             procedure.close()  # An interrupted write records its unknown outcome.
 
-    async def _run_batches(self, write: bulk.BulkWrite, concurrency: int) -> list[api.BatchResult]:
+    async def _run_batches(self, write: bulk.BulkWrite, concurrency: int) -> None:
         concurrency = write.limit_concurrency(concurrency)
         running: set[asyncio.Task[None]] = set()
         is_input_slow, read_start_time = False, time.monotonic()
@@ -281,4 +151,3 @@ class AsyncClient:
             write.abandon_batches()
             for task in running:
                 task.cancel()
-        return write.collect_results()

@@ -174,7 +174,9 @@ def check_answers(answers: Iterable[api.QueryResponse], allow_partial: bool) -> 
             if not allow_partial:
                 raise error
             # `warnings.warn` would show only the first partial answer of each line that queries.
-            caller = sys._getframe(2)
+            caller = sys._getframe()
+            while caller.f_globals.get("__package__") == __package__ and caller.f_back:
+                caller = caller.f_back
             module = caller.f_globals.get("__name__", "")
             location = caller.f_code.co_filename, caller.f_lineno, module
             warnings.warn_explicit(str(error), PartialResultWarning, *location)

@@ -1,23 +1,74 @@
-"""The blocking client: a shell that performs the I/O of the shared procedures."""
+"""The blocking client, and the one definition of both clients' public methods.
+
+The body of such a method is an *operation*: it does no I/O, and returns a procedure, batches or a
+page fetcher. Its decorator runs that. `AsyncClient` runs the same operation on an event loop.
+"""
 
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from ssl import SSLContext
-from typing import Self, TypeVar, cast
+from types import GenericAlias
+from typing import Concatenate, ParamSpec, Self, TypeVar, cast
 
 from topicring.client import bulk, procedures, queries, settlement, source_deletion
+from topicring.client.base import (
+    BaseClient,
+    Batches,
+    PageFetcher,
+    copy_signature,
+    get_result_type,
+)
 from topicring.client.effects import HttpRequest, Procedure, Reply
 from topicring.client.encoding import Metadata, Vector
-from topicring.client.retry import Session
 from topicring.client.sync_transport import SyncTransport
 from topicring.client.threads import run_concurrently
 from topicring.model import api
 
+P = ParamSpec("P")
 T = TypeVar("T")
 
 
-class Client:
+def _wrap_procedure(
+    operation: Callable[Concatenate["Client", P], Procedure[T]],
+) -> Callable[Concatenate["Client", P], T]:
+    def run_procedure(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return client._run_procedure(operation(client, *args, **kwargs))
+
+    copy_signature(operation, run_procedure, "Client", get_result_type(operation))
+    return run_procedure
+
+
+def _wrap_batches(
+    operation: Callable[Concatenate["Client", P], Batches[T]],
+) -> Callable[Concatenate["Client", P], list[T]]:
+    def run_batches(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> list[T]:
+        batches = operation(client, *args, **kwargs)
+        client._run_batches(batches.write, batches.concurrency)
+        return batches.collect_results()
+
+    copy_signature(operation, run_batches, "Client", GenericAlias(list, get_result_type(operation)))
+    return run_batches
+
+
+def _wrap_listing(
+    operation: Callable[Concatenate["Client", P], PageFetcher],
+) -> Callable[Concatenate["Client", P], Iterator[api.Descriptor]]:
+    def iterate_pages(
+        client: "Client", /, *args: P.args, **kwargs: P.kwargs
+    ) -> Iterator[api.Descriptor]:
+        fetch_page, cursor = operation(client, *args, **kwargs), None
+        while True:
+            page = client._run_procedure(fetch_page(cursor))
+            yield from page.decode_descriptors()
+            if (cursor := page.next_cursor) is None:
+                return
+
+    copy_signature(operation, iterate_pages, "Client", Iterator[api.Descriptor])
+    return iterate_pages
+
+
+class Client(BaseClient):
     """A thread-safe client of one exchange. It uses no event loop, so it also works inside one.
 
     Args:
@@ -31,29 +82,6 @@ class Client:
             One that was created with a topic space also refuses registrations without it.
     """
 
-    def __init__(
-        self,
-        urls: str | Iterable[str],
-        token: str | None = None,
-        *,
-        timeout: float | None = None,
-        ssl_context: SSLContext | None = None,
-        allow_insecure_token: bool = False,
-        topic_space: str | None = None,
-    ) -> None:
-        self._session = Session(urls, token, timeout, allow_insecure_token, topic_space=topic_space)
-        self.urls = tuple(self._session.urls)
-        self._transport = SyncTransport(ssl_context)
-
-    @property
-    def topic_space(self) -> str | None:
-        """The topic space that queries and writes declare."""
-        return self._session.topic_space
-
-    @topic_space.setter
-    def topic_space(self, name: str | None) -> None:
-        self._session.topic_space = name
-
     def __enter__(self) -> Self:
         return self
 
@@ -63,6 +91,7 @@ class Client:
     def close(self) -> None:
         self._transport.close()
 
+    @_wrap_procedure
     def query(
         self,
         vector: Vector | None = None,
@@ -76,7 +105,7 @@ class Client:
         allow_partial: bool = True,
         explain: bool = False,
         timeout: float | None = None,
-    ) -> api.QueryResponse:
+    ) -> Procedure[api.QueryResponse]:
         """Return the `k` descriptors nearest to `vector`, or to the descriptor with id `like`.
 
         `filter`, `distinct` and `max_distance` restrict which descriptors qualify, and `after`
@@ -86,11 +115,11 @@ class Client:
         PartialResultError. `explain` fills `stats.searched_ranges`.
         """
         request = queries.build_request(k, explain, filter, distinct, max_distance, after)
-        procedure = queries.query_nearest(self._session, vector, like, request, timeout)
-        answer = self._run_procedure(procedure)
+        answer = yield from queries.query_nearest(self._session, vector, like, request, timeout)
         queries.check_answers([answer], allow_partial)
         return answer
 
+    @_wrap_procedure
     def query_many(
         self,
         vectors: Iterable[Vector],
@@ -102,13 +131,14 @@ class Client:
         allow_partial: bool = True,
         explain: bool = False,
         timeout: float | None = None,
-    ) -> list[api.QueryResponse]:
+    ) -> Procedure[list[api.QueryResponse]]:
         """Like `query` for each row of a matrix of any length, in batches."""
         request = queries.build_request(k, explain, filter, distinct, max_distance)
-        answers = self._run_procedure(queries.query_many(self._session, vectors, request, timeout))
+        answers = yield from queries.query_many(self._session, vectors, request, timeout)
         queries.check_answers(answers, allow_partial)
         return answers
 
+    @_wrap_procedure
     def register(
         self,
         vector: Vector,
@@ -116,12 +146,11 @@ class Client:
         metadata: Metadata | None = None,
         *,
         timeout: float | None = None,
-    ) -> str:
+    ) -> Procedure[str]:
         """Register a descriptor, or replace its metadata. Return its id once it is on 3 disks."""
-        return self._run_procedure(
-            procedures.register_descriptor(self._session, vector, source, metadata, timeout)
-        )
+        return procedures.register_descriptor(self._session, vector, source, metadata, timeout)
 
+    @_wrap_batches
     def register_many(
         self,
         vectors: Iterable[Vector],
@@ -132,7 +161,7 @@ class Client:
         batch_size: int = bulk.DEFAULT_BATCH_SIZE,
         concurrency: int = bulk.DEFAULT_CONCURRENCY,
         timeout: float | None = None,
-    ) -> list[str]:
+    ) -> Batches[str]:
         """Register rows in concurrent batches. Return their ids, or raise BulkWriteError.
 
         `publishers` names each row's publisher. Only an administrator can name another.
@@ -140,14 +169,14 @@ class Client:
         write = bulk.plan_registration(
             self._session, vectors, sources, metadata, publishers, batch_size, timeout
         )
-        return [result.id for result in self._run_batches(write, concurrency)]
+        return Batches(write, concurrency, lambda result: result.id)
 
-    def delete(self, descriptor_id: str, *, timeout: float | None = None) -> bool:
+    @_wrap_procedure
+    def delete(self, descriptor_id: str, *, timeout: float | None = None) -> Procedure[bool]:
         """Delete a descriptor. Return False if it was absent."""
-        return self._run_procedure(
-            procedures.delete_descriptor(self._session, descriptor_id, timeout)
-        )
+        return procedures.delete_descriptor(self._session, descriptor_id, timeout)
 
+    @_wrap_batches
     def delete_many(
         self,
         ids: Iterable[str],
@@ -155,11 +184,12 @@ class Client:
         batch_size: int = bulk.DEFAULT_BATCH_SIZE,
         concurrency: int = bulk.DEFAULT_CONCURRENCY,
         timeout: float | None = None,
-    ) -> list[bool]:
+    ) -> Batches[bool]:
         """Delete descriptors. Return whether each was present, or raise BulkWriteError."""
         write = bulk.plan_deletion(self._session, ids, batch_size, timeout)
-        return [bool(result.deleted) for result in self._run_batches(write, concurrency)]
+        return Batches(write, concurrency, lambda result: bool(result.deleted))
 
+    @_wrap_procedure
     def delete_source(
         self,
         source: str,
@@ -167,27 +197,28 @@ class Client:
         keep: str | None = None,
         publisher: str | None = None,
         timeout: float | None = None,
-    ) -> list[str]:
+    ) -> Procedure[list[str]]:
         """Delete the descriptors of `source`, but not the one with id `keep`.
 
         Return the deleted ids, or raise PartialDeletionError. `publisher` defaults to the token's.
         """
-        return self._run_procedure(
-            source_deletion.delete_source(self._session, source, keep, publisher, timeout)
-        )
+        return source_deletion.delete_source(self._session, source, keep, publisher, timeout)
 
-    def settle_writes(self, *, timeout: float | None = None) -> None:
+    @_wrap_procedure
+    def settle_writes(self, *, timeout: float | None = None) -> Procedure[None]:
         """Cancel this client's writes with an unknown outcome, or raise OutcomeUnknownError.
 
         They may have taken effect already, but cannot after this returns. A later write of this
         client does the same by itself for its own descriptors.
         """
-        self._run_procedure(settlement.settle_writes(self._session, timeout))
+        return settlement.settle_writes(self._session, timeout)
 
-    def get(self, descriptor_id: str, *, timeout: float | None = None) -> api.Descriptor:
+    @_wrap_procedure
+    def get(self, descriptor_id: str, *, timeout: float | None = None) -> Procedure[api.Descriptor]:
         """Return a descriptor, or raise NotFoundError."""
-        return self._run_procedure(procedures.get_descriptor(self._session, descriptor_id, timeout))
+        return procedures.get_descriptor(self._session, descriptor_id, timeout)
 
+    @_wrap_listing
     def list_descriptors(
         self,
         *,
@@ -197,28 +228,23 @@ class Client:
         durable: bool = False,
         page_size: int = api.MAX_PAGE_SIZE,
         timeout: float | None = None,
-    ) -> Iterator[api.Descriptor]:
+    ) -> PageFetcher:
         """Iterate over the matching descriptors in id order, fetching one page at a time.
 
         With `durable`, raise UnavailableError unless the listed state is on 3 disks.
         """
-        cursor = None
-        while True:
-            page = self._run_procedure(
-                procedures.get_page(
-                    self._session, cursor, page_size, publisher, source, timeout, durable, key_range
-                )
-            )
-            yield from page.decode_descriptors()
-            if (cursor := page.next_cursor) is None:
-                return
+        return lambda cursor: procedures.get_page(
+            self._session, cursor, page_size, publisher, source, timeout, durable, key_range
+        )
 
+    @_wrap_procedure
     def count_descriptors(
         self, *, publisher: str | None = None, timeout: float | None = None
-    ) -> dict[str, int]:
+    ) -> Procedure[dict[str, int]]:
         """Return the count of each publisher that has descriptors, largest first."""
-        return self._run_procedure(procedures.count_descriptors(self._session, publisher, timeout))
+        return procedures.count_descriptors(self._session, publisher, timeout)
 
+    @_wrap_procedure
     def check_deletions(
         self,
         since: dict[str, int] | None = None,
@@ -226,27 +252,31 @@ class Client:
         skipped_ranges: Iterable[api.KeyRange] = (),
         allow_partial: bool = False,
         timeout: float | None = None,
-    ) -> api.DeletionCheck:
+    ) -> Procedure[api.DeletionCheck]:
         """Name the publishers with a deletion since the check whose `positions` are `since`."""
-        return self._run_procedure(
-            procedures.check_deletions(self._session, since, skipped_ranges, allow_partial, timeout)
+        return procedures.check_deletions(
+            self._session, since, skipped_ranges, allow_partial, timeout
         )
 
-    def get_ring(self, *, timeout: float | None = None) -> api.Ring:
+    @_wrap_procedure
+    def get_ring(self, *, timeout: float | None = None) -> Procedure[api.Ring]:
         """Return the answering peer's map of the ring."""
-        return self._run_procedure(
-            procedures.get_resource(self._session, "/v1/ring", api.Ring, timeout)
-        )
+        return procedures.get_resource(self._session, "/v1/ring", api.Ring, timeout)
 
-    def get_exchange(self, *, timeout: float | None = None) -> api.Exchange:
+    @_wrap_procedure
+    def get_exchange(self, *, timeout: float | None = None) -> Procedure[api.Exchange]:
         """Return the exchange's manifest."""
-        return self._run_procedure(
-            procedures.get_resource(self._session, "/v1/exchange", api.Exchange, timeout)
-        )
+        return procedures.get_resource(self._session, "/v1/exchange", api.Exchange, timeout)
 
-    def get_status(self, *, memory: bool = False, timeout: float | None = None) -> api.Status:
+    @_wrap_procedure
+    def get_status(
+        self, *, memory: bool = False, timeout: float | None = None
+    ) -> Procedure[api.Status]:
         """Return the answering peer's state; with `memory`, also its `pss_bytes`."""
-        return self._run_procedure(procedures.get_status(self._session, memory, timeout))
+        return procedures.get_status(self._session, memory, timeout)
+
+    def _create_transport(self, ssl_context: SSLContext | None) -> None:
+        self._transport = SyncTransport(ssl_context)
 
     def _run_procedure(
         self, procedure: Procedure[T], cancellation: threading.Event | None = None
@@ -267,10 +297,9 @@ class Client:
             procedure.close()  # An interrupted write records its unknown outcome.
         raise InterruptedError  # Ends the thread of a batch that Ctrl-C abandoned.
 
-    def _run_batches(self, write: bulk.BulkWrite, concurrency: int) -> list[api.BatchResult]:
+    def _run_batches(self, write: bulk.BulkWrite, concurrency: int) -> None:
         concurrency = write.limit_concurrency(concurrency)
         try:
             run_concurrently(self._run_procedure, write.plan_batches(), concurrency)
         finally:
             write.abandon_batches()
-        return write.collect_results()

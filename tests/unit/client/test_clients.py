@@ -3,12 +3,15 @@
 import asyncio
 import datetime
 import inspect
+import pickle
 import signal
 import socket
 import ssl
 import subprocess
 import sys
 import threading
+import typing
+from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -284,6 +287,23 @@ def test_clients_have_the_same_methods():
         }
 
     assert get_parameters(Client) == get_parameters(AsyncClient)
+
+
+@pytest.mark.parametrize("client_type", [Client, AsyncClient])
+def test_methods_show_their_docstrings_and_result_types(client_type):
+    iterator = AsyncIterator if client_type is AsyncClient else Iterator
+    expected_types = {
+        "query": topicring.QueryResponse,
+        "register_many": list[str],
+        "list_descriptors": iterator[topicring.Descriptor],
+    }
+    for name, expected_type in expected_types.items():
+        method = getattr(client_type, name)
+        assert inspect.signature(method).return_annotation == expected_type
+        assert typing.get_type_hints(method)["return"] == expected_type
+        assert method.__doc__
+        assert pickle.loads(pickle.dumps(method)) is method
+    assert inspect.iscoroutinefunction(client_type.query) == (client_type is AsyncClient)
 
 
 def test_every_export_resolves():
