@@ -15,6 +15,14 @@ def compute_digest(values):
     return hashlib.sha256(repr(list(values)).encode()).hexdigest()[:32]
 
 
+def count_requests(history):
+    return len(history.records) if hasattr(history, "records") else history.request_count
+
+
+def list_request_keys(history):
+    return history.records if hasattr(history, "records") else history.iterate_request_keys()
+
+
 async def compute_replay_digests(disk):
     """Return digests of the values on which all members of a group must agree."""
     stored = await disk.load()
@@ -24,16 +32,16 @@ async def compute_replay_digests(disk):
         command = decode_command(entry.command, MANIFEST.dimensions)
         result = apply_command(state, command, entry.index)
         results.append(getattr(result, "name", result))
-        evictions.append((len(history.records), history.evicted_spans))
+        evictions.append((count_requests(history), history.evicted_spans))
     rows = state.table.scan(KEY_SPACE, state.table.row_count)
     return {
         "entry_count": len(results),
         "descriptor_count": len(rows),
-        "request_count": len(history.records),
+        "request_count": count_requests(history),
         "results": compute_digest(results),
         "evictions": compute_digest(evictions),
         "descriptors": compute_digest([rows.key_data, rows.vector_data, rows.payloads]),
-        "requests": compute_digest(sorted(history.records)),
+        "requests": compute_digest(sorted(list_request_keys(history))),
         "ownership": compute_digest(
             [state.interval.start, state.interval.end, state.generation, history.floor]
         ),

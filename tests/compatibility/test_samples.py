@@ -93,7 +93,7 @@ async def test_retry_of_an_earlier_release_gets_its_original_outcome(sample, exp
             publishers, sources, vectors, metadata = zip(*filter(None, stored), strict=True)
             rows = build_batch(peer.manifest, publishers[0], vectors, sources, metadata)
             retry = decode_write(Registration(bytes.fromhex(request_id), rows.encode()), 4)
-            outcomes = peer.membership.replica.state.apply_write(retry)
+            outcomes = peer.membership.replica.state.apply_write(retry, 0)
             assert outcomes == bytes([RowOutcome.APPLIED] * len(rows))
 
 
@@ -107,7 +107,7 @@ async def test_deduplication_records_survive(sample, expected):
             repeat = decode_write(Registration(bytes.fromhex(request_id), rows.encode()), 4)
             # The payloads differ, which only a record that is rebuilt from the log can tell.
             recorded = RowOutcome.APPLIED, RowOutcome.CONFLICT
-            assert state.apply_write(repeat) in [bytes([each] * len(ids)) for each in recorded]
+            assert state.apply_write(repeat, 0) in [bytes([each] * len(ids)) for each in recorded]
         assert state.table.compute_checksum(KEY_SPACE) == checksum
         assert state.history.floor == write_sample.REQUEST_FLOOR
         assert state.history.evicted_spans == (write_sample.EVICTED_SPAN,)

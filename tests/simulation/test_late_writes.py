@@ -22,7 +22,7 @@ from topicring.protocol.replica_messages import (
     RowOutcome,
     WriteRequest,
 )
-from topicring.replica.state import history, issue_times
+from topicring.replica.state import history, record_run
 
 
 class Writer:
@@ -49,7 +49,7 @@ class Writer:
         return await node.process.run(cancellation)
 
     def is_applied(self):
-        return self.request_id + b"d" in self.leader.replica.state.history.records
+        return self.leader.replica.state.history.count_record_rows(self.request_id + b"d") > 0
 
 
 @define_script_test(5, 5)
@@ -166,9 +166,9 @@ async def test_held_deletion_does_not_undo_a_later_registration(controller):
     await controller.send_write(client.create_deletion([key], None), writer.node)
 
 
-@mock.patch.multiple(issue_times, GENERATION_SIZE=4, SLICE_RECORD_COUNT=2)
+@mock.patch.object(record_run, "MAX_PART_COUNT", 4)
 @define_script_test(5)
-async def test_held_write_undoes_nothing_that_has_left_the_index(controller):
+async def test_held_write_undoes_nothing_in_a_sealed_run(controller):
     client, node = controller.client, controller.get_voters(controller.get_group_ids()[0])[0]
     vector = client.history.get_vector(key := client.history.keys[0])
     registration = client.create_registration("lab", [vector] * 2, ["deleted", "untouched"])
@@ -183,9 +183,9 @@ async def test_held_write_undoes_nothing_that_has_left_the_index(controller):
     assert [bool(write.attempt_starts) for write in registration.writes] == [False, True]
 
 
-@mock.patch.object(issue_times, "GENERATION_SIZE", 4)
+@mock.patch.object(record_run, "MAX_PART_COUNT", 4)
 @define_script_test(5, request_rate=0.001)
-async def test_retry_gets_the_outcome_of_a_row_that_has_left_the_index(controller):
+async def test_retry_gets_the_outcome_of_a_row_in_a_sealed_run(controller):
     client, node = controller.client, controller.get_voters(controller.get_group_ids()[0])[0]
     vector = client.history.get_vector(client.history.keys[0])
     held = client.create_registration("lab", [vector] * 2, ["omitted", "written"])
@@ -201,7 +201,7 @@ async def test_retry_gets_the_outcome_of_a_row_that_has_left_the_index(controlle
     assert await client.get_descriptor(written_key, node) is False
 
 
-@mock.patch.object(issue_times, "GENERATION_SIZE", 1)
+@mock.patch.object(record_run, "MAX_PART_COUNT", 1)
 @mock.patch.object(history, "SOFT_REQUEST_LIMIT", 1)
 @define_script_test(5, request_rate=0.001)
 async def test_held_write_undoes_nothing_whose_record_is_evicted(controller):
@@ -312,8 +312,8 @@ async def test_held_registration_of_an_administrator_does_not_undo_a_deletion(co
     assert isinstance(result, SupersededError)
 
 
-@pytest.mark.parametrize("generation_size", [1, 100])
-def test_record_from_the_future_neither_supersedes_nor_hides_a_write(generation_size):
+@pytest.mark.parametrize("max_part_count", [1, 100])
+def test_record_from_the_future_neither_supersedes_nor_hides_a_write(max_part_count):
     async def script(controller):
         client, voters = controller.client, controller.get_voters(controller.get_group_ids()[0])
         node, keys = voters[0], client.history.keys[:2]
@@ -333,5 +333,5 @@ def test_record_from_the_future_neither_supersedes_nor_hides_a_write(generation_
         await controller.update_key(keys[1], node)
         assert [await client.send_write(each, node=node) for each in deletions] == [True, False]
 
-    with mock.patch.object(issue_times, "GENERATION_SIZE", generation_size):
+    with mock.patch.object(record_run, "MAX_PART_COUNT", max_part_count):
         run_script(script, (5,), request_rate=0.001)

@@ -134,8 +134,8 @@ MUTATIONS = {
         STALE_READ,
     ),
     "deduplication_handoff": (
-        "topicring.replica.handoff.copier.filter_records",
-        lambda *_: (),
+        "topicring.replica.handoff.copier.group_records",
+        lambda *_: iter(()),
         scenarios.test_repeated_registration_does_not_undo_a_deletion_after_a_merge,
         STALE_READ,
     ),

@@ -1,13 +1,16 @@
 """One publisher's deduplication records must not affect another's writes."""
 
 import asyncio
+import contextlib
 import random
 from unittest import mock
+
+import pytest
 
 from tests.simulation.test_disk_reserve import fill_disks
 from tests.simulation.test_health import register_batch
 from tests.simulation.test_limits import set_available_memory
-from tests.support.simulation.script import define_script_test
+from tests.support.simulation.script import define_script_test, run_script
 from topicring.curve.interval import KEY_BYTES
 from topicring.model.errors import (
     InsufficientStorageError,
@@ -18,9 +21,12 @@ from topicring.model.errors import (
 from topicring.model.request_id import add_request_scope, generate_request_id
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
-from topicring.replica.space import IDLE_CHECK_PERIOD
+from topicring.replica.space import IDLE_CHECK_PERIOD, SpaceMonitor
 from topicring.replica.state import history
-from topicring.replica.writes import record_limits
+from topicring.replica.state.record_run import PART_MEMORY_BYTES, ROW_MEMORY_BYTES
+from topicring.replica.writes import checks, record_limits
+
+REQUEST_BYTES = PART_MEMORY_BYTES + ROW_MEMORY_BYTES
 
 
 class Publisher:
@@ -74,35 +80,63 @@ async def check_share(controller, row_count):
     assert await fast.delete_keys(fast.generate_keys(row_count)) == {RowOutcome.ABSENT}
 
 
-@define_script_test(3)
-async def test_row_limit_refuses_only_the_publisher_that_reached_it(controller):
-    with mock.patch.multiple(history, SOFT_ROW_LIMIT=10, HARD_ROW_LIMIT=5000):
-        await check_share(controller, 500)
+@contextlib.contextmanager
+def limit_records(has_older_member, request_count, row_count):
+    """Leave room for that many records, by the voters' memory or by the limits of release 0.5.0."""
+
+    def find_free_bytes(space):
+        free_count = row_count - space._machine.state.history.row_count
+        request_bytes = (request_count - space._machine.state.history.request_count) * REQUEST_BYTES
+        return max(0, min(free_count * ROW_MEMORY_BYTES, request_bytes))
+
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(mock.patch.object(record_limits, "GUARANTEED_BYTES", 0))
+        stack.enter_context(mock.patch.multiple(history, SOFT_REQUEST_LIMIT=1, SOFT_ROW_LIMIT=10))
+        if has_older_member:
+            limits = {"HARD_REQUEST_LIMIT": request_count, "HARD_ROW_LIMIT": row_count}
+            stack.enter_context(mock.patch.multiple(history, **limits))
+            stack.enter_context(mock.patch.object(checks, "PROTOCOL_VERSION_6", 7))
+        else:
+            patch = mock.patch.object(SpaceMonitor, "find_free_record_bytes", find_free_bytes)
+            stack.enter_context(patch)
+        yield
+
+
+@pytest.mark.parametrize("has_older_member", [False, True])
+@pytest.mark.parametrize(("request_count", "row_count"), [(10**6, 500), (10, 1)])
+def test_limit_refuses_only_the_publisher_that_reached_it(
+    has_older_member, request_count, row_count
+):
+    async def script(controller):
+        used_count = Publisher(controller, "lab").leader.replica.state.history.request_count
+        with limit_records(has_older_member, used_count + request_count, 5000):
+            await check_share(controller, row_count)
+
+    run_script(script, (3,))
+
+
+@pytest.mark.parametrize("has_older_member", [False, True])
+def test_load_beyond_the_limit_is_slowed_and_never_refused(has_older_member):
+    async def script(controller):
+        publisher = Publisher(controller, "lab")
+        with limit_records(has_older_member, 10**6, history.HARD_ROW_LIMIT // 1000):
+            await asyncio.sleep(history.RETENTION_MS / 1000)  # For the records of the initial load.
+            for _ in range(300):
+                keys = publisher.generate_keys(10)
+                assert await publisher.delete_keys(keys, timeout=15.0) == {RowOutcome.ABSENT}
+
+    run_script(script, (3,))
 
 
 @define_script_test(3)
-async def test_request_limit_refuses_only_the_publisher_that_reached_it(controller):
-    records = Publisher(controller, "lab").leader.replica.state.history.records
+async def test_upgraded_group_with_free_memory_ignores_the_limits_of_release_0_5_0(controller):
+    publisher = Publisher(controller, "lab")
     with (
-        mock.patch.multiple(history, SOFT_REQUEST_LIMIT=1, HARD_REQUEST_LIMIT=len(records) + 10),
-        mock.patch.object(record_limits, "GUARANTEED_SHARE", 0.0),
+        mock.patch.object(record_limits, "GUARANTEED_BYTES", 0),
+        mock.patch.multiple(history, HARD_REQUEST_LIMIT=5, HARD_ROW_LIMIT=100),
     ):
-        await check_share(controller, 1)
-
-
-@define_script_test(3)
-async def test_load_beyond_the_row_limit_is_slowed_and_never_refused(controller):
-    publisher, scale = Publisher(controller, "lab"), 1000
-    rate = record_limits.PACED_ROWS_PER_SECOND / scale
-    limit = history.HARD_ROW_LIMIT // scale
-    with (
-        mock.patch.multiple(history, SOFT_ROW_LIMIT=10, HARD_ROW_LIMIT=limit),
-        mock.patch.object(record_limits, "PACED_ROWS_PER_SECOND", rate),
-    ):
-        await asyncio.sleep(history.RETENTION_MS / 1000)  # For the records of the initial load.
-        for _ in range(300):
-            keys = publisher.generate_keys(10)
-            assert await publisher.delete_keys(keys, timeout=15.0) == {RowOutcome.ABSENT}
+        for _ in range(20):
+            assert await publisher.delete_keys(publisher.generate_keys(100)) == {RowOutcome.ABSENT}
 
 
 async def repeat_beside_fast_clock(controller):

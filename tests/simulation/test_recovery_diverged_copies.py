@@ -166,10 +166,10 @@ def test_restarted_member_keeps_acknowledged_entries_that_its_leader_lacks(harne
 async def evict_request_records(harness, node, monkeypatch):
     """Evict the records of all earlier writes, and return the keys of `node` afterwards."""
     monkeypatch.setattr(history, "SOFT_REQUEST_LIMIT", 2)
-    earlier_records = set(node.replica.state.history.records)
+    earlier_records = set(node.replica.state.history.iterate_request_keys())
     await asyncio.sleep(history.RETENTION_MS / 1000 + 10)
     keys = await register_later_rows(harness, node, write_count=5)
-    assert earlier_records.isdisjoint(node.replica.state.history.records)
+    assert earlier_records.isdisjoint(node.replica.state.history.iterate_request_keys())
     return keys
 
 

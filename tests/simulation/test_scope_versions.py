@@ -34,5 +34,5 @@ def test_leader_checks_a_write_under_the_scope_that_it_logs(harness, monkeypatch
         await asyncio.sleep(5)
         for node in nodes:
             assert get_keys(node) == keys[2:]
-            scopes = {key[SCOPE_OFFSET:] for key in node.replica.state.history.records}
-            assert scopes == {b"alpha"}
+            request_keys = node.replica.state.history.iterate_request_keys()
+            assert {key[SCOPE_OFFSET:] for key in request_keys} == {b"alpha"}

@@ -17,7 +17,7 @@ from topicring.model.errors import NotFoundError, UnavailableError
 from topicring.model.source_markers import ALL_SOURCES, compute_marker_key, compute_marker_prefix
 from topicring.protocol.replica_messages import MarkerReply, RowOutcome
 from topicring.replica import service
-from topicring.replica.state import history
+from topicring.replica.state import history, record_run
 from topicring.replica.writes import record_limits
 
 
@@ -130,15 +130,16 @@ async def test_marker_from_corrected_clocks_supersedes_nothing(controller):
 
 
 @mock.patch.object(history, "SOFT_REQUEST_LIMIT", 1)
+@mock.patch.object(record_run, "MAX_PART_COUNT", 1)
 @define_script_test(5, request_rate=0.001)
 async def test_marker_is_evicted_with_its_record(controller):
     portal = Portal(controller)
     await portal.delete_source(portal.generate_request_id())
     records, key = portal.node.replica.state.history, compute_marker_key("lab", "s")
-    assert records.has_marker(key, 0, 2**48)
+    assert list(records.find_records(key, 0))
     await asyncio.sleep(130.0)
     await portal.register_source(0)
-    assert not records.has_marker(key, 0, 2**48)
+    assert not list(records.find_records(key, 0))
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])

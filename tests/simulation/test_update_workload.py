@@ -1,6 +1,5 @@
 """The random workload detects a deletion by source that lacks one of its two protections."""
 
-import numpy as np
 import pytest
 
 from tests.support.simulation.run import run_scenario
@@ -8,13 +7,13 @@ from tests.support.simulation.scenario import build_plain_scenario
 from tests.support.simulation.scheduler import SimulationError
 from topicring.coordinator import source_deletion
 from topicring.protocol.replica_messages import GUARD_PREFIX
-from topicring.replica.writes import commit
+from topicring.replica.writes import checks
 
 SCENARIO = build_plain_scenario(request_rate=1.0, update_share=10.0, duration=20.0)
 
 
 def test_unconditional_deletions_are_detected(monkeypatch):
-    monkeypatch.setattr(commit, "_check_condition", lambda *_: np.zeros(1, bool))
+    monkeypatch.setattr(checks, "get_condition", lambda _: None)
     with pytest.raises(SimulationError, match="overlapping updates left"):
         run_scenario(SCENARIO)
 

@@ -6,11 +6,13 @@ from topicring.curve.interval import KEY_SPACE
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
-from topicring.protocol.commands import encode_command
+from topicring.protocol.commands import decode_write, encode_command
 from topicring.protocol.raft_state import Entry
 from topicring.protocol.replica_messages import Deletion, Registration
 from topicring.replica.state.machine import RangeMachine
+from topicring.replica.writes.late_writes import find_superseded_rows
 
+GROUP_ID = 7
 MANIFEST = Manifest(exchange_id="test", dimensions=4, bounds=(0, 1))
 
 
@@ -45,6 +47,12 @@ class Group:
 
     def reload_snapshot(self):
         self.machine.install_state(self.machine.decode_snapshot(self.machine.capture_snapshot()))
+
+    def find_superseded_rows(self, message, condition=None, now_ms=10**12):
+        """Return the result of the leader's check for late writes, for each row."""
+        write = decode_write(message, MANIFEST.dimensions)
+        is_superseded = find_superseded_rows(self.machine, GROUP_ID, write, condition, now_ms)
+        return [False] * write.row_count if is_superseded is None else is_superseded.tolist()
 
     def list_keys(self, interval=KEY_SPACE):
         return list_keys(self.state.table.scan(interval, 100_000))

@@ -47,11 +47,11 @@ from topicring.protocol.replica_messages import (
     Registration,
     RowOutcome,
     WriteCondition,
+    WriteKind,
     WriteReply,
     WriteRequest,
     WriteResult,
     build_write_call,
-    may_delete,
 )
 
 RowResult = RowOutcome | TopicringError
@@ -230,7 +230,7 @@ class _RoutedWrite:
     def build_condition(
         self, message: Registration | Deletion, rows: range, remaining_time: float
     ) -> WriteCondition | None:
-        if isinstance(message, Deletion) and not may_delete(message.publisher):
+        if isinstance(message, Deletion) and message.kind is not WriteKind.DELETION:
             return None
         position = None
         if positions := self.read_positions:

@@ -58,7 +58,7 @@ def _has_later_write(replica: Replica, fence: Fence) -> bool:
     pending = (
         c.request_key for c in reversed(replica.machine.pending.values()) if isinstance(c, Write)
     )
-    request_key = next(pending, None) or next(reversed(replica.state.history.records), None)
+    request_key = next(pending, None) or next(replica.state.history.iterate_request_keys(), None)
     return bool(
         request_key and fence.survey_time and get_issue_time(request_key) > fence.survey_time
     )

@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
+from xxhash import xxh3_64_digest
 
 from topicring.curve.hilbert import encode_vector_data
 from topicring.curve.interval import CURVE_BYTES, KEY_BYTES
@@ -214,6 +215,12 @@ def _gather_spans(
         for position in range(len(target)):
             target[position] = source[position]
     return offsets, gathered
+
+
+def compute_payload_digests(rows: DescriptorBatch) -> bytes:
+    """Return the little-endian XXH3-64 of each payload. A key already determines its vector."""
+    payloads, spans = rows.payloads, itertools.pairwise(memoryview(rows.offset_data).cast("I"))
+    return b"".join([xxh3_64_digest(payloads[start:stop])[::-1] for start, stop in spans])
 
 
 def build_batch(

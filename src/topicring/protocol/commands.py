@@ -3,17 +3,13 @@
 import msgspec
 
 from topicring.curve.interval import KEY_BYTES, Interval, increment_key
-from topicring.model.batch import DescriptorBatch
+from topicring.model.batch import DescriptorBatch, compute_payload_digests
 from topicring.model.errors import TopicringError
-from topicring.model.keys import count_keys
+from topicring.model.keys import Indices, count_keys, decode_keys
 from topicring.model.request_id import ADMINISTRATOR_SCOPE, REQUEST_ID_BYTES
 from topicring.model.ring import GroupId
-from topicring.protocol.replica_messages import Deletion, Registration
-from topicring.protocol.request_records import (
-    SCOPE_OFFSET,
-    compute_deletion_digest,
-    compute_digests,
-)
+from topicring.protocol.replica_messages import Deletion, Registration, WriteKind
+from topicring.protocol.request_records import SCOPE_OFFSET, compute_deletion_digest
 from topicring.protocol.steps import SourceStep, TargetStep
 
 
@@ -69,15 +65,22 @@ class Write(msgspec.Struct, gc=False):
     request_key: bytes
     keys: bytes  # Concatenated, ascending.
     row_count: int
-    rows: DescriptorBatch | None  # None in a deletion.
-    publisher: str | None = None  # Of a deletion.
+    kind: WriteKind
+    rows: DescriptorBatch | None = None  # Of a registration.
+    publisher: str | None = None  # As in Deletion.
     is_scope_unknown: bool = False  # It has passed through a peer of protocol version 4.
     last_issue_time_ms: int | None = None  # As in TimedWrite.
+    _digests: bytes = b""
 
     @property
     def scope(self) -> bytes:
         """The publisher's name. It is empty for an administrator, or if it is unknown."""
         return self.request_key[SCOPE_OFFSET:]
+
+    @property
+    def changes_keys(self) -> bool:
+        """Whether a deletion by source that has listed the keys earlier must spare them."""
+        return self.rows is not None or self.kind is WriteKind.GUARD
 
     def is_within(self, interval: Interval | None) -> bool:
         return (
@@ -86,11 +89,22 @@ class Write(msgspec.Struct, gc=False):
             and self.keys[-KEY_BYTES:] < interval.end
         )
 
-    def compute_digests(self) -> bytes:
-        """Digest all that the write says about each key, other than the key."""
-        if self.rows is None:
-            return compute_deletion_digest(self.publisher) * self.row_count
-        return compute_digests(self.rows)
+    def get_digests(self) -> bytes:
+        """Return a digest of all that the write says about each key, other than the key."""
+        if not self._digests:
+            self._digests = (
+                compute_deletion_digest(self.publisher) * self.row_count
+                if self.rows is None
+                else compute_payload_digests(self.rows)
+            )
+        return self._digests
+
+    def take(self, indices: Indices) -> "Write":
+        keys = decode_keys(self.keys)[indices].tobytes()
+        rows = None if self.rows is None else self.rows.take(indices)
+        return msgspec.structs.replace(
+            self, keys=keys, row_count=len(indices), rows=rows, _digests=b""
+        )
 
     def get_span(self) -> Interval:
         return Interval(self.keys[:KEY_BYTES], increment_key(self.keys[-KEY_BYTES:]))
@@ -101,14 +115,14 @@ DecodedCommand = Write | _Control
 
 def decode_write(write: Registration | Deletion, dimensions: int) -> Write:
     if isinstance(write, Deletion):
-        kind = b"r" if write.cancels_registration else b"d"
-        keys, rows, publisher = write.keys, None, write.publisher
+        letter = b"r" if write.cancels_registration else b"d"
+        kind, keys, rows, publisher = write.kind, write.keys, None, write.publisher
     else:
         rows = DescriptorBatch.decode(write.rows, dimensions)
-        kind, keys, publisher = b"r", rows.key_data, None
+        letter, kind, keys, publisher = b"r", WriteKind.REGISTRATION, rows.key_data, None
     request_id, scope = write.request_id[:REQUEST_ID_BYTES], write.request_id[REQUEST_ID_BYTES:]
-    request_key = request_id + kind + (b"" if scope == ADMINISTRATOR_SCOPE else scope)
-    return Write(request_key, keys, count_keys(keys), rows, publisher, is_scope_unknown=not scope)
+    request_key = request_id + letter + (b"" if scope == ADMINISTRATOR_SCOPE else scope)
+    return Write(request_key, keys, count_keys(keys), kind, rows, publisher, not scope)
 
 
 def decode_command(data: bytes, dimensions: int) -> DecodedCommand:

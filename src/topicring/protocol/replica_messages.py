@@ -180,19 +180,20 @@ class Registration(msgspec.Struct, array_like=True, tag=0, gc=False, forbid_unkn
     rows: bytes  # An encoded DescriptorBatch with strictly ascending keys.
 
 
-# A deletion in this name removes nothing. It only leaves deduplication records, and so cancels any
-# copy of its request that has not been applied yet.
+class WriteKind(enum.Enum):
+    """Only the first two change a descriptor. The others leave nothing but their records."""
+
+    REGISTRATION = enum.auto()
+    DELETION = enum.auto()
+    CANCELLATION = enum.auto()  # Stops any copy of its request that has not been applied yet.
+    GUARD = enum.auto()  # Records one attempt of a deletion by source, and the key that it keeps.
+    MARKER = enum.auto()  # Records that its request deleted a source: see `model.source_markers`.
+
+
+# The last three kinds are sent and logged as deletions in these names, which no publisher has.
 NO_PUBLISHER = ""
-# Nor does one in a name with this prefix, but for a WriteCondition it changes its keys.
-GUARD_PREFIX = "#"
-# A deletion in this name records that its request deleted a source: see `model.source_markers`.
-MARKER_PUBLISHER = GUARD_PREFIX + "source"
-
-
-def may_delete(publisher: str | None) -> bool:
-    return publisher is None or not (
-        publisher == NO_PUBLISHER or publisher.startswith(GUARD_PREFIX)
-    )
+GUARD_PREFIX = "#"  # The attempt's id follows.
+MARKER_PUBLISHER = "#source"
 
 
 class Deletion(
@@ -202,6 +203,14 @@ class Deletion(
     keys: bytes  # Concatenated, strictly ascending.
     publisher: str | None  # None for an administrator, who may delete any descriptor.
     cancels_registration: bool = False  # Record it as the registration with `request_id`.
+
+    @property
+    def kind(self) -> WriteKind:
+        if self.publisher == NO_PUBLISHER:
+            return WriteKind.CANCELLATION
+        if self.publisher is None or not self.publisher.startswith(GUARD_PREFIX):
+            return WriteKind.DELETION
+        return WriteKind.MARKER if self.publisher == MARKER_PUBLISHER else WriteKind.GUARD
 
 
 class RowOutcome(enum.IntEnum):

@@ -28,7 +28,7 @@ from topicring.recovery.messages import (
 )
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
-from topicring.replica.state.history import RequestHistory, filter_records
+from topicring.replica.state.history import RequestHistory
 from topicring.replica.state.machine import apply_command
 from topicring.replica.state.range_state import RangeState
 from topicring.storage.disk import Identity, StoredReplica
@@ -208,19 +208,19 @@ def _find_unwritten_intervals(
         has_evicted_records = any(last > floor_ms for _, last in history.evicted_spans)
         if has_evicted_records or get_issue_time_ms(history.floor) < floor_ms:
             continue
-        records = {k: r for k, r in history.records.items() if get_issue_time_ms(k) > floor_ms}
         for restoration in fence.restorations:
-            if not any(filter_records(records, restoration.interval)):
+            records = history.capture().export_records(restoration.interval)
+            if all(get_issue_time_ms(request_key) <= floor_ms for request_key, _ in records):
                 yield fence.generation, restoration.interval
 
 
 def _sample_requests(state: RangeState) -> dict[bytes, int]:
-    keys = itertools.islice(reversed(state.history.records), SAMPLED_REQUEST_COUNT)
+    keys = itertools.islice(state.history.iterate_request_keys(), SAMPLED_REQUEST_COUNT)
     return {key: state.history.count_record_rows(key) for key in keys}
 
 
 def summarize_state(state: RangeState) -> StateSummary:
-    last_request = max(state.history.records, default=None)
+    last_request = state.history.get_last_request_key()
     return StateSummary(
         state.interval,
         state.generation,

@@ -62,12 +62,13 @@ from topicring.replica.reads.publishers import PublisherCounter
 from topicring.replica.replica import Replica
 from topicring.replica.space import REPORT_LOW_SPACE, REPORT_SPARE_BYTES
 from topicring.replica.state.deletions import may_change_deletions
+from topicring.replica.writes.checks import compute_max_issue_time_ms
 from topicring.replica.writes.commit import (
     commit_write,
-    compute_max_issue_time,
     relay_write,
     validate_write,
 )
+from topicring.replica.writes.late_writes import find_marked_keys
 from topicring.transport.frames import PROTOCOL_VERSION
 
 
@@ -243,15 +244,13 @@ class ReplicaService:
         readable = find_readable_interval(replica.state, pending)
         if readable is None or not readable.covers(request.interval):
             return self._redirect_to_owners(request.interval)
-        starts, history = range(0, len(request.digests), DIGEST_BYTES), replica.state.history
+        starts = range(0, len(request.digests), DIGEST_BYTES)
         keys = [request.prefix + request.digests[start : start + DIGEST_BYTES] for start in starts]
         if may_add_marker(pending, set(keys)):
             return None
         # Only a leader knows the voters' time, and so which markers are from corrected clocks.
-        max_time = compute_max_issue_time(replica) if replica.log.is_leader else math.inf
-        span = request.issue_time_ms + 1, 1000 * max_time
-        if not history.may_lack_records(*span):
-            keys = [key for key in keys if history.has_marker(key, *span)]
+        max_time_ms = compute_max_issue_time_ms(replica) if replica.log.is_leader else math.inf
+        keys = find_marked_keys(replica.state.history, keys, request.issue_time_ms, max_time_ms)
         return MarkerReply(b"".join(keys))
 
     async def _handle_landmarks(self, group_id: GroupId, _: Sender) -> Landmarks:

@@ -103,6 +103,20 @@ class SpaceMonitor:
         reports = filter(None, (self._spare_reports.get(each.id) for each in self._get_voters()))
         return min((count for count, end in reports if end > now and count < cost), default=None)
 
+    def find_free_record_bytes(self) -> float:
+        """Return how far the records can grow before the range lacks the voters that it needs.
+
+        It is infinite while enough voters have more room than the records take.
+        """
+        if not self._spare_reports:
+            return math.inf
+        now, voters = self._context.runtime.get_time(), self._get_voters()
+        reports = (self._spare_reports.get(voter.id, (0, now)) for voter in voters)
+        spare_bytes = sorted(
+            (count if end > now else math.inf for count, end in reports), reverse=True
+        )
+        return spare_bytes[: max(COPY_COUNT, len(voters) // 2 + 1)][-1] / 2
+
     def _estimate_record_cost(self, scope: bytes | None = None) -> int:
         """A record takes its own size, and enlarges the reserve by as much."""
         return 2 * self._machine.state.history.estimate_bytes(scope)[1]

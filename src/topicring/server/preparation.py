@@ -16,6 +16,7 @@ import numpy as np
 from topicring.coordinator import coordinator
 from topicring.curve.jit import find_cold_cache
 from topicring.index import compilation, landmarks, table
+from topicring.index.key_index import warm_up_key_index
 from topicring.index.search import search_segments
 from topicring.model.batch import build_batch
 from topicring.model.manifest import Manifest
@@ -40,6 +41,7 @@ def prepare_process(manifest: Manifest) -> None:
     with _compile_in_subprocesses():
         landmarks.warm_up_kernels(manifest.dimensions)
         coordinator.warm_up_kernels(manifest)
+        warm_up_key_index()
         build_batch(manifest, "publisher", np.ones((1, manifest.dimensions)), ["source"]).take([0])
     table.warm_up_kernels(manifest)
     warm_up_verification()

@@ -12,7 +12,7 @@ async def test_idle_group_evicts_records_after_the_retention(controller):
     key = controller.get_key(controller.get_interval(group_id))
 
     def count_records():
-        return {len(node.peer.membership.replica.state.history.records) for node in nodes}
+        return {node.peer.membership.replica.state.history.request_count for node in nodes}
 
     with mock.patch.object(history, "SOFT_REQUEST_LIMIT", 2):
         for _ in range(10):

@@ -3,15 +3,13 @@
 import pytest
 
 from tests.support.replica import (
-    MANIFEST,
     Group,
     build_deletion,
     build_registration,
     generate_rows,
 )
-from topicring.protocol.commands import decode_write
+from topicring.model.errors import RequestExpiredError
 from topicring.replica.state.history import RETENTION_MS
-from topicring.replica.writes.lost_writes import may_undo_later_write
 
 RECOVERY_MS, MAX_LEAD_MS = 10**9, 60_000
 ROWS = generate_rows(1)
@@ -26,9 +24,11 @@ def group():
 
 
 def is_retry_refused(group, elapsed_ms=10_000):
-    write, pending = decode_write(RETRY, MANIFEST.dimensions), group.machine.pending.values()
-    voter_time = (RECOVERY_MS + elapsed_ms) / 1000
-    return may_undo_later_write(group.state, pending, write, voter_time, MAX_LEAD_MS / 1000)
+    try:
+        assert group.find_superseded_rows(RETRY, now_ms=RECOVERY_MS + elapsed_ms) == [False]
+    except RequestExpiredError:
+        return True
+    return False
 
 
 @pytest.mark.parametrize("add_command", [Group.append_command, Group.apply_command])

@@ -9,9 +9,9 @@ from tests.support.replica import (
     build_registration,
     generate_rows,
 )
-from topicring.protocol.commands import decode_write
-from topicring.protocol.replica_messages import NO_PUBLISHER
-from topicring.replica.state.conditions import find_overtaken_rows
+from topicring.model.batch import build_batch
+from topicring.protocol.replica_messages import NO_PUBLISHER, WriteCondition
+from topicring.replica.state import record_run
 
 ROWS = generate_rows(1)
 
@@ -42,5 +42,26 @@ def test_deletion_by_another_publisher_overtakes_nothing(add_command):
 
 
 def is_row_overtaken(group, command):
-    write, machine = decode_write(command, MANIFEST.dimensions), group.machine
-    return find_overtaken_rows(write, machine.issue_times, group.state.history, machine.pending)[0]
+    return group.find_superseded_rows(command, WriteCondition(None, True)) == [True]
+
+
+@pytest.mark.parametrize("max_part_count", [1, 8, 4096])
+def test_every_later_record_counts_in_any_run(monkeypatch, max_part_count):
+    monkeypatch.setattr(record_run, "MAX_PART_COUNT", max_part_count)
+    group, rows = Group(), generate_rows(101)
+    for index in range(100):
+        group.apply_command(build_registration(index + 1, rows.slice(index, index + 1)))
+    for _ in range(2):
+        is_superseded = group.find_superseded_rows(
+            build_deletion(30, rows), WriteCondition(None, True)
+        )
+        assert is_superseded == [False] * 30 + [True] * 70 + [False]
+        group.reload_snapshot()
+
+
+@pytest.mark.parametrize("add_command", [Group.append_command, Group.apply_command])
+def test_later_registration_overtakes_only_other_content(add_command):
+    group, rows = Group(), build_batch(MANIFEST, "alice", ROWS.vectors, ["source-0"], [{"a": 1}])
+    add_command(group, build_registration(6, ROWS))
+    assert not is_row_overtaken(group, build_registration(5, ROWS))
+    assert is_row_overtaken(group, build_registration(5, rows))

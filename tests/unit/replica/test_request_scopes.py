@@ -12,8 +12,8 @@ from tests.support.replica import (
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.request_id import add_request_scope
 from topicring.protocol.commands import StrictEviction, TimedWrite
+from topicring.protocol.request_records import group_records
 from topicring.replica.state import history
-from topicring.replica.state.history import filter_records, group_records
 
 ROWS = generate_rows(10)
 
@@ -25,7 +25,9 @@ def build_scoped_write(write, publisher="alice"):
 
 def transfer_records(source):
     target = Group()
-    parts = list(filter_records(source.state.history.records, KEY_SPACE))
+    parts = list(
+        source.state.history.capture().export_records(KEY_SPACE, None, history.MAX_RECORD_ROWS)
+    )
     for records in group_records(parts, 1 << 20):
         target.state.history.import_records(records)
     return target, len(parts)
@@ -50,7 +52,8 @@ def test_long_record_of_version_4_replays_and_is_transferred_in_parts(monkeypatc
         source.apply_command(build_registration(1, ROWS.take(indices)))
     target, part_count = transfer_records(source)
     assert (part_count, len(source.list_keys())) == (4, 10)
-    assert target.state.history.records == source.state.history.records
+    records = [dict(each.state.history.capture().export_records()) for each in (source, target)]
+    assert records[0] == records[1]
 
 
 def test_history_above_the_hard_limit_keeps_retained_records(monkeypatch):

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterator
 
 import numpy as np
 
@@ -18,10 +18,11 @@ from topicring.protocol.handoff_messages import (
     HandoffRefusedError,
 )
 from topicring.protocol.replica_messages import MAX_WRITE_BYTES
+from topicring.protocol.request_records import group_records
 from topicring.protocol.steps import Handoff, Seal, Stage
 from topicring.replica.group_caller import ATTEMPT_TIMEOUT
 from topicring.replica.handoff.window import CopyWindow
-from topicring.replica.state.history import filter_records, group_records
+from topicring.replica.state.history import MAX_RECORD_ROWS
 from topicring.replica.state.range_state import RangeState
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
@@ -35,6 +36,8 @@ _QUEUE_TIMEOUT = MAX_STAGES_IN_FLIGHT * ATTEMPT_TIMEOUT  # A stage waits behind 
 MAX_BYTES_PER_SECOND = 48 << 20
 # While the group answers queries. Twice the rate of paced bulk writes, which a copy must outrun.
 PACED_BYTES_PER_SECOND = 16 << 20
+
+_RecordGroups = Iterator[dict[bytes, bytes]]
 
 
 class Copier:
@@ -64,12 +67,12 @@ class Copier:
         await self._tasks.close()
 
     async def copy_interval(self) -> None:
-        record_groups = iter(await self._export_records(self._state.history.records.copy()))
+        record_groups = self._export_records()
         start, end = self._handoff.interval.start, self._handoff.interval.end
         while start < end and len(rows := self._scan_rows(Interval(start, end))):
-            await self._send_stages(rows, b"", itertools.islice(record_groups, 1))
+            await self._send_stages(rows, b"", await self._read_record_group(record_groups))
             start = increment_key(rows.get_key(len(rows) - 1))
-        await self._send_stages(None, b"", record_groups)
+        await self._send_records(record_groups)
         await self._wait_for_stages(0)
 
     async def copy_changes(self) -> int:
@@ -79,12 +82,8 @@ class Copier:
         self.captured_writes.clear()
         if not writes:
             return 0
-        records = self._state.history.records
         # A request without a record was rejected, or has an issue time that Seal expires.
-        request_keys = (write.request_key for write in writes if write.request_key in records)
-        record_groups = iter(
-            await self._export_records({key: records[key] for key in request_keys})
-        )
+        record_groups = self._export_records({write.request_key for write in writes})
         keys = await self._runtime.run_in_worker(lambda: _collect_keys(writes, interval))
         row_bytes = sum(write.rows.byte_count for write in writes if write.rows)
         mean_row_bytes = 1 + row_bytes // sum(write.row_count for write in writes)
@@ -93,8 +92,10 @@ class Copier:
             changed_keys = keys[offset : offset + step]
             rows = self._state.table.get_rows(changed_keys.tobytes())
             deleted_keys = _subtract_keys(changed_keys, rows.keys)
-            await self._send_stages(rows, deleted_keys, itertools.islice(record_groups, 1))
-        await self._send_stages(None, b"", record_groups)
+            await self._send_stages(
+                rows, deleted_keys, await self._read_record_group(record_groups)
+            )
+        await self._send_records(record_groups)
         await self._wait_for_stages(0)
         return len(keys)
 
@@ -115,17 +116,25 @@ class Copier:
     def _get_max_stage_bytes(self) -> int:
         return min(MAX_WRITE_BYTES, self._window.max_bytes // 2)
 
-    async def _export_records(self, records: dict[bytes, bytes]) -> list[dict[bytes, bytes]]:
-        parts = filter_records(records, self._handoff.interval)
-        return await self._runtime.run_in_worker(
-            lambda: list(group_records(parts, RECORD_BYTES_PER_STAGE))
-        )
+    def _export_records(self, request_keys: set[bytes] | None = None) -> _RecordGroups:
+        """Capture the records of `request_keys`, or all. Only a worker may advance the result."""
+        capture = self._state.history.capture(request_keys)
+        records = capture.export_records(self._handoff.interval, request_keys, MAX_RECORD_ROWS)
+        return group_records(records, RECORD_BYTES_PER_STAGE)
+
+    async def _read_record_group(self, groups: _RecordGroups) -> list[dict[bytes, bytes]]:
+        """Return the next group, or none after the last."""
+        return await self._runtime.run_in_worker(lambda: list(itertools.islice(groups, 1)))
+
+    async def _send_records(self, groups: _RecordGroups) -> None:
+        while record_groups := await self._read_record_group(groups):
+            await self._send_stages(None, b"", record_groups)
 
     async def _send_stages(
         self,
         rows: DescriptorBatch | None,
         deleted_keys: bytes,
-        record_groups: Iterable[dict[bytes, bytes]],
+        record_groups: list[dict[bytes, bytes]],
     ) -> None:
         """Pack the three kinds of content side by side, since each stage costs a commit."""
         max_bytes = self._get_max_stage_bytes()

@@ -24,7 +24,6 @@ from topicring.model.keys import KEY_STRING, decode_keys, search_keys
 from topicring.model.ring import COPY_COUNT
 from topicring.protocol.commands import DecodedCommand, Write
 from topicring.protocol.replica_messages import (
-    MARKER_PUBLISHER,
     CountRequest,
     DeletionCheckRequest,
     LeaseClaim,
@@ -35,6 +34,7 @@ from topicring.protocol.replica_messages import (
     ScanRequest,
     SearchRequest,
     SelectRequest,
+    WriteKind,
 )
 from topicring.protocol.steps import Release
 from topicring.raft.core import rules
@@ -247,9 +247,7 @@ def may_change_count(pending: Pending, publisher: str | None) -> bool:
 
 def may_add_marker(pending: Pending, keys: Collection[bytes]) -> bool:
     return any(
-        isinstance(command, Write)
-        and command.publisher == MARKER_PUBLISHER
-        and command.keys in keys
+        isinstance(command, Write) and command.kind is WriteKind.MARKER and command.keys in keys
         for command in pending
     )
 

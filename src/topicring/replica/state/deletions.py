@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from topicring.model.descriptor import read_publisher
 from topicring.model.ring import GroupId
 from topicring.protocol.commands import DecodedCommand, Takeover, Write
-from topicring.protocol.replica_messages import RowOutcome, may_delete
+from topicring.protocol.replica_messages import RowOutcome, WriteKind
 from topicring.protocol.steps import Adopt
 from topicring.replica.state.range_state import RangeState
 
@@ -75,6 +75,5 @@ def find_affected_names(state: RangeState, command: DecodedCommand) -> Iterable[
 def may_change_deletions(pending: Iterable[DecodedCommand]) -> bool:
     """Return whether a pending command could delete a row, or change the owner of a key."""
     return any(
-        not isinstance(command, Write) or (command.rows is None and may_delete(command.publisher))
-        for command in pending
+        not isinstance(command, Write) or command.kind is WriteKind.DELETION for command in pending
     )

@@ -17,12 +17,10 @@ from topicring.protocol.commands import (
 )
 from topicring.protocol.raft_state import Entry
 from topicring.protocol.state_size import StateSize
-from topicring.protocol.steps import Release, SourceStep
+from topicring.protocol.steps import Adopt, Release, SourceStep
 from topicring.replica.directory import Directory
 from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
-from topicring.replica.state.conditions import RecentChanges
 from topicring.replica.state.deletions import RecentDeletions, find_affected_names
-from topicring.replica.state.issue_times import IssueTimeIndex
 from topicring.replica.state.range_state import RangeState
 from topicring.replica.state.takeover import apply_takeover
 
@@ -40,9 +38,9 @@ class RangeMachine:
         self.get_acknowledged_index: Callable[[], int] = lambda: sys.maxsize
         # Set by a leader while it copies an interval: collects the writes that the copy may miss.
         self.captured_writes: list[Write] | None = None
-        self.recent_changes = RecentChanges()
         self.recent_deletions = RecentDeletions(self.state)
-        self.issue_times = IssueTimeIndex()
+        # The history has the log index of every change after this one. None before the first entry.
+        self._change_floor: int | None = None
         self._manifest = manifest
         self._directory = directory
         self._on_command = on_command
@@ -58,13 +56,16 @@ class RangeMachine:
                     self._directory.merge_records([command.target_record])
 
     def apply_entry(self, entry: Entry) -> object:
-        self.recent_changes.record_entry(entry.index, self.pending.get(entry.index))
+        if self._change_floor is None:
+            self._change_floor = entry.index - 1
         self.recent_deletions.record_entry(entry.index)
         if not entry.command:
             return None
         command = self.pending.pop(entry.index)
         if isinstance(command, Write):
             self._track_write(command, entry.index)
+        elif isinstance(command, Adopt | Takeover):  # Another log has the changes of the new keys.
+            self._change_floor = entry.index
         if self.captured_writes is not None and isinstance(command, Write):
             self.captured_writes.append(command)
         names = find_affected_names(self.state, command)
@@ -72,6 +73,11 @@ class RangeMachine:
         self.recent_deletions.record_command(entry.index, command, result, names)
         self._on_command(command)
         return result
+
+    def knows_changes_after(self, index: float) -> bool:
+        """Return whether the history still has all changes that were applied after log `index`."""
+        floor = self._change_floor
+        return floor is not None and max(floor, self.state.history.dropped_change_index) <= index
 
     def can_list_unacknowledged(self) -> bool:
         """Return False while the installed snapshot may have a write from fewer than 3 disks."""
@@ -115,14 +121,14 @@ class RangeMachine:
         self.state = state
         self.pending.clear()
         self.unacknowledged = {state.last_write_index: None}
-        self.issue_times = IssueTimeIndex()
-        self.recent_changes = RecentChanges()
+        self._change_floor = None
+        state.history.clear_change_indices()
         self.recent_deletions = RecentDeletions(state)
 
 
 def apply_command(state: RangeState, command: DecodedCommand, index: int) -> object:
     if isinstance(command, Write):
-        return state.apply_write(command)
+        return state.apply_write(command, index)
     if isinstance(command, Eviction):
         if state.can_evict_records(command.last_issue_time_ms):
             is_strict = isinstance(command, StrictEviction)

@@ -1,7 +1,6 @@
 """The replicated state of one group, and its snapshot format."""
 
 import enum
-import functools
 import itertools
 from collections.abc import Iterable, Iterator
 
@@ -11,18 +10,11 @@ from numpy.typing import NDArray
 
 from topicring.curve.interval import Interval
 from topicring.index.table import DescriptorTable
-from topicring.model.keys import count_keys, decode_keys
 from topicring.model.manifest import Manifest
 from topicring.protocol.commands import Write
-from topicring.protocol.request_records import TimeSpan
+from topicring.protocol.request_records import TimeSpan, group_records
 from topicring.protocol.steps import Handoff, Incoming, Outgoing, SourcePhase
-from topicring.replica.state.history import (
-    MAX_RECORD_ROWS,
-    NOT_APPLIED,
-    RequestHistory,
-    get_outcomes,
-    group_records,
-)
+from topicring.replica.state.history import MAX_RECORD_ROWS, NOT_APPLIED, RequestHistory
 
 _HISTORY_CHUNK_BYTES = 1 << 20
 
@@ -76,7 +68,7 @@ class RangeState:
         """Not during a handoff, which copies the records and their evicted spans separately."""
         return self.handoff is None and self.history.has_excess_until(last_issue_time_ms)
 
-    def apply_write(self, write: Write) -> bytes | WriteRejection:
+    def apply_write(self, write: Write, index: int) -> bytes | WriteRejection:
         """Apply the rows that no earlier copy of this request applied. Return all outcomes."""
         if not write.is_within(self.writable_interval):
             return WriteRejection.NOT_WRITABLE
@@ -84,66 +76,50 @@ class RangeState:
             return WriteRejection.EXPIRED
         if write.last_issue_time_ms is not None and self.overflows_record(write):
             return WriteRejection.RECORD_FULL
-        if (outcomes := self._find_outcomes(write)) is None:
-            return self._execute_write(write)
-        new = np.flatnonzero(outcomes == NOT_APPLIED)
-        if len(new):
-            keys = decode_keys(write.keys)[new].tobytes()
-            rows = None if write.rows is None else write.rows.take(new)
-            remainder = msgspec.structs.replace(write, keys=keys, row_count=len(new), rows=rows)
-            outcomes[new] = np.frombuffer(self._execute_write(remainder), np.uint8)
+        if (outcomes := self.history.find_outcomes(write)) is None:
+            return self._execute_write(write, index)
+        if len(new := np.flatnonzero(outcomes == NOT_APPLIED)):
+            remainder = write if len(new) == write.row_count else write.take(new)
+            outcomes[new] = np.frombuffer(self._execute_write(remainder, index), np.uint8)
         return outcomes.tobytes()
 
-    def find_new_keys(self, write: Write) -> bytes:
-        """Return those keys of `write` that have no record yet."""
-        if (outcomes := self._find_outcomes(write)) is None:
-            return write.keys
-        return decode_keys(write.keys)[np.flatnonzero(outcomes == NOT_APPLIED)].tobytes()
+    def find_new_rows(self, write: Write) -> NDArray[np.bool_]:
+        """Return, for each row of `write`, whether it has no record yet."""
+        outcomes = self.history.find_outcomes(write)
+        return np.ones(write.row_count, np.bool_) if outcomes is None else outcomes == NOT_APPLIED
 
     def overflows_record(self, write: Write) -> bool:
         free_count = max(MAX_RECORD_ROWS - self.history.count_record_rows(write.request_key), 0)
-        return write.row_count > free_count and count_keys(self.find_new_keys(write)) > free_count
+        return write.row_count > free_count and int(self.find_new_rows(write).sum()) > free_count
 
-    def _find_outcomes(self, write: Write) -> NDArray[np.uint8] | None:
-        """Return None for a new request. A recorded outcome takes precedence over a conflict."""
-        if not (records := self.history.find_records(write.request_key, write.is_scope_unknown)):
-            return None
-        digests = write.compute_digests()
-        return functools.reduce(
-            np.minimum, (get_outcomes(record, write.keys, digests) for record in records)
-        )
-
-    def _execute_write(self, write: Write) -> bytes:
+    def _execute_write(self, write: Write, index: int) -> bytes:
         if write.rows is None:
             outcomes = self.table.delete(write.keys, write.publisher)
         else:
             self.table.upsert(write.rows)
             outcomes = bytes(write.row_count)
-        self.history.record_outcomes(
-            write.request_key,
-            write.keys,
-            outcomes,
-            write.compute_digests(),
-            write.last_issue_time_ms,
-        )
+        self.history.record_outcomes(write, outcomes, index)
         return outcomes
 
     def capture_snapshot(self) -> Iterator[bytes]:
-        records = self.history.records.copy()
+        history = self.history.capture()
         header = _Header(
             self.interval,
             self.generation,
             self.outgoing,
             self.incoming,
             self.history.floor,
-            len(records),
+            history.request_count,
             self.history.evicted_spans,
             recovery_floor=self.history.recovery_floor,
             last_write_index=self.last_write_index,
         )
         return itertools.chain(
             [msgspec.msgpack.encode(header)],
-            map(msgspec.msgpack.encode, group_records(records.items(), _HISTORY_CHUNK_BYTES)),
+            map(
+                msgspec.msgpack.encode,
+                group_records(history.export_records(), _HISTORY_CHUNK_BYTES),
+            ),
             self.table.capture_chunks(),
         )
 
@@ -170,7 +146,7 @@ class RangeState:
         state.history.raise_floor(max(header.recovery_floor, header.request_floor))
         state.history.lower_floor(header.request_floor)
         state.history.add_evicted_spans(header.evicted_spans)
-        while len(state.history.records) < header.request_count:
+        while state.history.request_count < header.request_count:
             records = msgspec.msgpack.decode(next(remaining, b""), type=dict[bytes, bytes])
             state.history.import_records(records)
         state.table = DescriptorTable.from_chunks(manifest, remaining)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from topicring.model.errors import TopicringError
-from topicring.protocol.commands import StrictEviction
+from topicring.protocol.commands import StrictEviction, encode_command
 from topicring.replica.replica import Replica
 from topicring.replica.state.history import RETENTION_MS
 from topicring.runtime.environment import Runtime
@@ -22,7 +22,8 @@ async def evict_old_records(runtime: Runtime, replica: Replica) -> None:
         await asyncio.sleep(RETENTION_MS / 1000)
         with contextlib.suppress(TopicringError):
             last_issue_time_ms = min(newest_ms, compute_eviction_time_ms(replica))
-            while await propose_eviction(replica, last_issue_time_ms, _COMMIT_TIMEOUT):
+            while replica.state.can_evict_records(last_issue_time_ms):
+                await replica.propose(StrictEviction(last_issue_time_ms), _COMMIT_TIMEOUT)
                 await asyncio.sleep(_EVICTION_INTERVAL)
 
 
@@ -31,9 +32,9 @@ def compute_eviction_time_ms(replica: Replica) -> int:
     return int(1000 * replica.log.get_voter_time()) - RETENTION_MS
 
 
-async def propose_eviction(replica: Replica, last_issue_time_ms: int, timeout: float) -> bool:
-    """Return False if there is nothing to evict."""
-    if not replica.state.can_evict_records(last_issue_time_ms):
-        return False
-    await replica.propose(StrictEviction(last_issue_time_ms), timeout)
-    return True
+def start_eviction(replica: Replica) -> None:
+    """Append an eviction if a record is old enough, and do not wait for its commit."""
+    if replica.state.can_evict_records(last_issue_time_ms := compute_eviction_time_ms(replica)):
+        command = encode_command(StrictEviction(last_issue_time_ms))
+        result = replica.log.submit_command(command, is_deferrable=True)
+        result.add_done_callback(lambda _: result.cancelled() or result.exception())

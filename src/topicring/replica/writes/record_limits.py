@@ -14,16 +14,17 @@ from topicring.protocol.commands import DecodedCommand, Write
 from topicring.replica.state import history
 from topicring.replica.state.history import RETENTION_MS, RequestHistory
 from topicring.replica.state.range_state import RangeState
+from topicring.replica.state.record_run import PART_MEMORY_BYTES, ROW_MEMORY_BYTES
 from topicring.runtime.environment import Runtime
 
-# A publisher may hold this multiple of what is still free, so 80% of a limit if it is alone.
+# A publisher may hold this multiple of the memory that is still free, so 80% if it is alone.
 MAX_USED_TO_FREE_RATIO = 4.0
-# Of a limit. A publisher may always hold this much: a merge can add two full histories.
-GUARANTEED_SHARE = 1 / 64
-# Above this ratio, batches are slowed enough to stay within the share until older records expire.
-# Otherwise a large load would be refused for longer than its client retries.
-PACED_USED_TO_FREE_RATIO = 1.4
-PACED_ROWS_PER_SECOND = 4_500
+# Once it holds more than is free, it may add this share of both in each retention period. So it is
+# slowed until its older records expire, and does not reach the ratio above.
+PACED_SHARE = 0.25
+# It may always hold this much, which covers the records that the soft limits never evict.
+GUARANTEED_BYTES = 2 << 20
+_MAX_BURST_DURATION = 5.0  # A refused batch can take that long to return.
 
 # An id that deletes nothing takes 100 to 300 bytes of a full range's margin.
 _MARGIN_BYTES_PER_ID = 1024
@@ -38,17 +39,17 @@ _GUARANTEED_ALLOWANCE_SHARE = 0.01
 _REPEATED_KEYS_PER_SECOND = 20_000
 
 
-def exceeds_share(records: RequestHistory, scope: bytes) -> bool:
-    request_count, row_count = records.get_usage(scope)
-    return _exceeds_ratio(
-        request_count, len(records.records), history.HARD_REQUEST_LIMIT, MAX_USED_TO_FREE_RATIO
-    ) or _exceeds_ratio(
-        row_count, records.row_count, history.HARD_ROW_LIMIT, MAX_USED_TO_FREE_RATIO
+def estimate_legacy_free_bytes(records: RequestHistory) -> int:
+    """Return how far the records can grow within the limits of a member of release 0.5.0."""
+    request_bytes = (history.HARD_REQUEST_LIMIT - records.request_count) * _estimate_index_bytes(
+        1, 1
     )
+    row_bytes = (history.HARD_ROW_LIMIT - records.row_count) * ROW_MEMORY_BYTES
+    return max(0, min(request_bytes, row_bytes))
 
 
-def _exceeds_ratio(own_count: int, total_count: int, limit: int, ratio: float) -> bool:
-    return own_count > max(GUARANTEED_SHARE * limit, ratio * (limit - total_count))
+def _estimate_index_bytes(request_count: int, row_count: int) -> int:
+    return request_count * PART_MEMORY_BYTES + row_count * ROW_MEMORY_BYTES
 
 
 def compute_early_margin(spare_bytes: int, key_count: int) -> int:
@@ -88,22 +89,18 @@ class RecordLimiter:
         # When each scope's allowance is whole again. None is the range's.
         self._refill_times: dict[bytes | None, float] = {}
 
-    def reserve_rows(self, records: RequestHistory, write: Write, max_delay: float) -> float:
-        """Return the seconds for which a batch must wait."""
-        _, row_count = records.get_usage(write.scope)
-        if not _exceeds_ratio(
-            row_count, records.row_count, history.HARD_ROW_LIMIT, PACED_USED_TO_FREE_RATIO
-        ):
-            return 0.0
+    def acquire_share(self, records: RequestHistory, write: Write, free_bytes: float) -> bool:
+        """Return whether `write` may add its record now, if all can grow by `free_bytes`."""
+        used_bytes = _estimate_index_bytes(*records.get_usage(write.scope))
+        if used_bytes <= max(GUARANTEED_BYTES, free_bytes):
+            return True
         now = self._runtime.get_time()
-        delay = max(0.0, self._paced_until - now)
-        if delay > max_delay:
-            raise OverloadedError(
-                f"the publisher has recently written {row_count:,} rows to the range, which now "
-                f"accepts {PACED_ROWS_PER_SECOND:,} a second from it"
-            )
-        self._paced_until = now + delay + write.row_count / PACED_ROWS_PER_SECOND
-        return delay
+        if used_bytes > MAX_USED_TO_FREE_RATIO * free_bytes or self._paced_until > now:
+            return False
+        rate = PACED_SHARE * (used_bytes + free_bytes) / (RETENTION_MS / 1000)
+        duration = _estimate_index_bytes(1, write.row_count) / rate
+        self._paced_until = max(self._paced_until, now - _MAX_BURST_DURATION) + duration
+        return True
 
     def admit_repeated_keys(self, key_count: int) -> None:
         """Limit the rate at which a full range logs keys that have a record already."""
