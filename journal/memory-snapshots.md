@@ -35,6 +35,7 @@ These groups were idle. Under load, a voter that lacks an entry in flight change
 
 - **A restored leader reuses positions.** The consensus fuzzer, with a deep copy of a node as the snapshot, broke log matching in 1 of 60 seeds. Until the first statuses arrive, the leader appends entries at positions that it has forgotten,
   and lagging followers stored them. Keeping "its log under a new id" would have made replicas differ silently. Followers now take no entries from an append that is 15 s behind, and an expired leader deletes its uncommitted entries. 400 seeds then passed.
+  That deletion lost acknowledged writes, and [a witness rule](bugs/bug-9.1-expired-leader-deletes-committed-entries.md) has replaced it.
 - **An elector that was ahead.** At first only a recent grant could set a clock back. In seed 1009 of `ClockFuzzer`, a new id was 18 s ahead of its leader, took no entries, and could get no grant before the entry that admitted it. That stopped the recovery election for good.
 - **Unsynced entries.** `test_lost_majorities.py` pauses the only intact voter for 30 s. Loading its replica again dropped the entries whose sync it had deferred. It now syncs them first, without a reply.
 - **A deadlock in recovery elections.** A leader that had just loaded its log refused a snapshot to an elector until it had applied its last configuration, which waited for that elector.

@@ -7,6 +7,7 @@ from unittest import mock
 
 import pytest
 
+from tests.support.simulation.election_operator import wait_for_election
 from tests.support.simulation.memory_snapshot import CLOCK_MODES, MemorySnapshot
 from tests.support.simulation.scheduler import SimulationError
 from tests.support.simulation.script import run_script
@@ -230,5 +231,44 @@ def test_clock_that_stays_wrong_changes_the_id_only_once():
         await controller.update_key(key, voters[0])
         assert get_member_ids(voters) == new_ids
         node.host.synchronize_wall_clock()
+
+    run_script(script, [5], request_rate=0.001)
+
+
+async def expire_id_after_restart(controller, node):
+    """Restart `node`, whose process then knows no commit index, and stall it."""
+    old_ids = get_member_ids([node])
+    node.kill()
+    node.start()
+    await controller.exchange.wait_until(lambda: node.replica)
+    node.process.pause()
+    await asyncio.sleep(SNAPSHOT_AGE)
+    node.process.resume()
+    await asyncio.sleep(5)
+    assert get_member_ids([node]) != old_ids
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True], ids=["holders down", "holders wiped"])
+def test_leader_that_restarts_and_stalls_keeps_its_acknowledged_write(is_disk_lost):
+    async def script(controller):
+        (leader, *others), key = get_first_group(controller)
+        holders, lagging = others[:2], others[2:]
+        for node in lagging:
+            node.kill()
+        await asyncio.sleep(10)
+        await controller.update_key(key, leader)
+        for node in holders:
+            node.kill()
+            if is_disk_lost:
+                node.drive.wipe()
+        await expire_id_after_restart(controller, leader)
+        for node in others if is_disk_lost else lagging:
+            node.start()
+        if not is_disk_lost:
+            await wait_for_election(controller.exchange, leader)
+        await wait_until_ready(controller, [leader, *lagging])
+        assert await controller.read_replica(key, leader, leader, timeout=5.0)
+        for node in holders:
+            node.start()
 
     run_script(script, [5], request_rate=0.001)

@@ -28,8 +28,11 @@ class ListMachine:
         self.tracked = []
 
     def track_entries(self, entries):
-        self.tracked = [each for each in self.tracked if each.index < entries[0].index]
+        self.discard_entries(entries[0].index)
         self.tracked += entries
+
+    def discard_entries(self, first_index):
+        self.tracked = [each for each in self.tracked if each.index < first_index]
 
     def apply_entry(self, entry):
         assert self.tracked.pop(0) == entry

@@ -15,8 +15,9 @@ from tests.support.raft.group import Group, create_member
 from topicring.model.clocks import MAX_CLOCK_OFFSET, LeaseMode
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import COPY_COUNT, MAX_CLOCK_DRIFT
-from topicring.protocol.raft_state import IdOrigin, Tombstone
+from topicring.protocol.raft_state import Tombstone
 from topicring.raft.core import rules
+from topicring.raft.core.errors import NotLeaderError
 from topicring.raft.core.group_clock import MAX_TIME_GAP
 from topicring.raft.core.modes import set_best_mode
 from topicring.raft.core.timing import Timing
@@ -484,10 +485,9 @@ class ConfirmationFuzzer(Fuzzer):
 
     def _do_stall(self):
         for server in self._sample_running():
-            is_admitted = server.log.configuration.get_member(server.member_id)
-            is_continued = is_admitted or server.id_origin is IdOrigin.STALL
-            origin = IdOrigin.STALL if is_continued else IdOrigin.STALL_BEFORE_ADMISSION
-            server.start(has_watermark=False, id_origin=origin)
+            if self._rng.random() < 0.5:
+                server.start()
+            server.expire_id()
 
     def _do_repair(self):
         """The base class always takes this action, so every seed has outages too."""
@@ -529,6 +529,16 @@ class SnapshotFuzzer(Fuzzer):
             self._snapshots.clear()
             resume_process()
             self.group.counters["memory_snapshots"] += 1
+            if self._restored_server.is_leader and self._rng.random() < 0.5:
+                self._write_while_isolated(self._restored_server)
+
+    def _write_while_isolated(self, server):
+        """The restored leader reuses a position, and restarts before any witness contradicts it."""
+        self.group.isolate_members(server.id)
+        with contextlib.suppress(UnavailableError, NotLeaderError):
+            server.propose(b"after the resume")
+        self.group.run_for(self._rng.uniform(0, 5))
+        server.start(has_watermark=self._rng.random() < 0.5)
 
 
 def run_seeds(seeds, fuzzer_class=Fuzzer):

@@ -65,10 +65,7 @@ def _replace_expired_id(handle_event):
             handle_event(server, *args)
         except IdExpiredError:
             server._group.counters["expired_ids"] += 1
-            image, index = server.images[-1], server.local.get_reusable_index()
-            entries = tuple(entry for entry in image.entries if entry.index <= index)
-            server.images.append(image._replace(entries=entries))
-            server.start(has_watermark=False, id_origin=server.local.get_next_id_origin())
+            server.expire_id()
         except StateRollbackError as error:
             if not server._group.has_memory_snapshots:
                 raise
@@ -186,6 +183,9 @@ class Server:
         self._is_writing = self._is_downloading = False
         self._timer_time = math.inf
         self.advance()
+
+    def expire_id(self):
+        self.start(has_watermark=False, id_origin=self.local.get_next_id_origin())
 
     def confirm_disk(self):
         """As `topicring recover` does."""
@@ -425,9 +425,13 @@ class Group:
         is_one_host=False,
         get_host="host{}".format,
         timing=TIMING,
+        is_multi_host=False,
     ):
-        """Fewer than VOTER_COUNT voters could not have leases on several hosts, so they get one."""
-        self.is_one_host = is_one_host or voter_count < VOTER_COUNT
+        """Fewer than VOTER_COUNT voters could not have leases on several hosts, so they get one.
+
+        With `is_multi_host`, they too get a host each.
+        """
+        self.is_one_host = is_one_host or (voter_count < VOTER_COUNT and not is_multi_host)
         self.timing = timing
         self.get_institution = get_institution
         self._get_host = get_host

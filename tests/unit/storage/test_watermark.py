@@ -8,12 +8,11 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.support.storage import IDENTITY, build_entries, open_disk
+from tests.support.storage import open_disk
 from topicring.model.errors import InvalidRequestError
-from topicring.model.ring import Member, PeerInfo
 from topicring.protocol.raft_state import HardState, IdOrigin
 from topicring.raft.driver import watermark as member_watermark
-from topicring.raft.driver.startup import create_founder, load_replica
+from topicring.raft.driver.startup import load_replica
 from topicring.storage import records, watermark
 from topicring.storage.errors import DiskFailedError
 from topicring.storage.sqlite_disk import SqliteDisk
@@ -165,20 +164,3 @@ async def test_watermark_of_a_peer_that_has_left_is_not_created_again(tmp_path):
         disk.delete_watermark()
         await disk.measure_space()
     assert not (tmp_path / "watermark").exists()
-
-
-@pytest.mark.parametrize("reusable_index", [1, 3])
-async def test_entries_after_the_reusable_index_are_deleted(tmp_path, reusable_index):
-    async with open_disk(tmp_path) as disk:
-        member = Member(IDENTITY.member_id, PeerInfo("p", "", "", ""), is_voter=True)
-        stored = await create_founder(disk, IDENTITY, [member], [b"state"])
-        await disk.append(HardState(1), build_entries(2, 6))
-        mark = replace(member_watermark.build_watermark(stored), reusable_index=reusable_index)
-        member_watermark.write_watermark(disk, mark)
-    for seed in range(2):
-        stored = await start_member(tmp_path, seed)
-        assert stored.identity == IDENTITY
-        assert list(stored.entries) == build_entries(2, reusable_index + 1)
-    (tmp_path / "watermark").unlink()
-    stored = await start_member(tmp_path, 2)
-    assert (list(stored.snapshot.chunks), len(stored.entries)) == ([b"state"], reusable_index - 1)

@@ -21,7 +21,7 @@ class Follower:
         self._match_index = local.log.commit_index
         self._leader_commit_index = 0
         self._round = 0
-        self._round_time = -math.inf
+        self._round_time = self._leader_time = -math.inf
         self._contact_start = math.inf  # Appends have arrived without a gap since then.
         self._sequence = 0
         self._rejection: Rejection | None = None
@@ -228,9 +228,11 @@ class Follower:
     def _record_round(self, append: Append, now: float) -> None:
         """Whoever confirms a round knows the deadlines that were fixed up to it."""
         local, timing = self._local, self._local.timing
-        if now - self._round_time > timing.member_timeout:
+        leader_time = append.group_time or 0.0
+        # A leader's group clock goes back only if it has resumed from a memory snapshot.
+        if now - self._round_time > timing.member_timeout or leader_time < self._leader_time:
             self._contact_start = now
-        self._round_time = now
+        self._round_time, self._leader_time = now, leader_time
         # No restored leader lasts this long, and no burst of delayed appends does.
         is_timely = now - self._contact_start > 2 * timing.lease_duration
         local.group_clock.adopt_time(append.group_time, now, is_timely)

@@ -48,6 +48,7 @@ class Leader:
         self._voter_round = 0  # The last round that was sent for urgent requests.
         self._transfer_deadline = math.inf
         self._is_successor_notified = False
+        self._has_due_write = False  # Since the last `advance`, a witness has allowed a sync.
         # The next `advance` serves all followers, or else only the scheduled ones.
         self._needs_broadcast = True
         self._broadcast_index = 0  # The last index at the last `advance`.
@@ -78,7 +79,6 @@ class Leader:
         self.grants = GrantIssuer(
             local, self._sender, self.tracker, self.clocks, self.health, self.first_index
         )
-        local.led_term = local.term
         if local.group_clock.offset is None:
             local.group_clock.adopt_time(local.get_wall_time(), now)
         self._voter_time_offset = 0.0  # From the monotonic clock.
@@ -187,6 +187,8 @@ class Leader:
         follower.record_status(status, now)
         self._sender.handle_status(follower, status)
         has_synced = self._record_indices(follower, status, now)
+        if self._local.group_clock.matches_time(status.group_time, now):
+            self._record_witness(status.appended_index)
         if report is not previous_report and report and not report.affects_only_leaders:
             # Before it gets another lease, and before a large entry blocks its link.
             self.health.update_impairments(now)
@@ -209,12 +211,15 @@ class Leader:
     def handle_ack(self, member_id: MemberId, ack: Ack, now: float) -> bool:
         """Like `handle_status`. Only a status can introduce another incarnation."""
         follower = self.tracker.followers.get(member_id)
-        return (
-            follower is not None
-            and ack.incarnation == follower.incarnation
-            and ack.sequence > follower.sequence
-            and self._needs_advance(self._record_indices(follower, ack, now))
-        )
+        if (
+            follower is None
+            or ack.incarnation != follower.incarnation
+            or ack.sequence <= follower.sequence
+        ):
+            return False
+        has_synced = self._record_indices(follower, ack, now)
+        self._record_witness(ack.appended_index)
+        return self._needs_advance(has_synced)
 
     def advance(self, now: float) -> None:
         """Act on all events since the last call, with one message per member where possible."""
@@ -223,7 +228,7 @@ class Leader:
         own.round = self._sender.round = self._sender.round + 1
         local.voter_time = now + self._voter_time_offset
         self._sender.group_time = local.group_clock.read_time(now)
-        own.synced_index = local.log.synced_index
+        own.synced_index, self._has_due_write = local.log.synced_index, False
         self._advance_commit(now)
         if self.reply_index < min(self.durable_index, self._write_index):
             self._advance_reply_index(now)
@@ -262,9 +267,16 @@ class Leader:
             self._scheduled[follower.member.id] = follower
         return has_synced
 
+    def _record_witness(self, index: int) -> None:
+        """Let the leader's disk take the entries up to `index`, which a follower has appended."""
+        log = self._local.log
+        if log.witnessed_index is not None and log.witnessed_index < index:
+            self._has_due_write |= log.witnessed_index < self.tracker.own.sync_index
+            log.witnessed_index = index
+
     def _needs_advance(self, has_synced: bool) -> bool:
         """Of the replies to one append, only the last lease holder's lets the entry commit."""
-        if self._scheduled or self.successor_id is not None:
+        if self._scheduled or self.successor_id is not None or self._has_due_write:
             return True
         if self.durable_index == self._local.log.last_index:
             return False
@@ -353,7 +365,10 @@ class Leader:
             self._awaiting_grant.pop(removed.member.id, None)
         self._sender.set_member_count(len(self.tracker.followers) + 1)
         self.grants.read_configuration()
-        configuration = self._local.log.configuration
+        log = self._local.log
+        configuration = log.configuration
+        needs_witness = rules.needs_witness(configuration, self._local.id, self._local.peer.host)
+        log.witnessed_index = log.writable_index if needs_witness else None
         has_best_mode = set_best_mode(configuration) == configuration
         self._mode_switch_time = math.inf if has_best_mode else now + _MODE_SWITCH_DELAY
 

@@ -67,7 +67,6 @@ class LocalState:
         self.vote = hard_state.vote
         self.acknowledged_index = hard_state.acknowledged_index
         self.empty_term = hard_state.empty_term
-        self.led_term = self.term if self.vote == member_id else 0  # The last that it may have led.
         self.synced_hard_state = hard_state
 
         self.leader_id: MemberId | None = None
@@ -131,18 +130,6 @@ class LocalState:
         is_admitted = self.log.configuration.get_member(self.id) is not None
         is_start = self.id_origin in (IdOrigin.START, IdOrigin.STALL_BEFORE_ADMISSION)
         return IdOrigin.STALL_BEFORE_ADMISSION if is_start and not is_admitted else IdOrigin.STALL
-
-    def get_reusable_index(self) -> int:
-        """Return the last index that the log keeps if this id expires.
-
-        A leader's uncommitted entries may share their positions with ones that it has forgotten.
-        It has acknowledged none of them.
-        """
-        log, index = self.log, self.log.last_index
-        committed_index = max(log.commit_index, self.acknowledged_index)
-        while index > committed_index and log.get_term(index) == self.led_term:
-            index -= 1
-        return index
 
     def get_disk_trust(self, now: float) -> DiskTrust:
         if rules.is_disk_disproved(self.log.last_position, self.lost_position, self.empty_term):

@@ -28,6 +28,8 @@ class EntryLog:
         self._base_term = base.term
         self._written_index = base.index  # Passed to the disk, but perhaps not yet synced.
         self._reported_index = base.index
+        # Set by a leader: no follower has reported a later entry. See `rules.needs_witness`.
+        self.witnessed_index: int | None = None
         self._entries: list[Entry] = []
         self._offsets = [0]  # Cumulative bytes up to base_index, base_index + 1, ...
         self._configurations = [base.configuration]
@@ -38,6 +40,17 @@ class EntryLog:
     def last_position(self) -> tuple[int, int]:
         """(term, index) of the last entry: the order in which elections compare logs."""
         return self.last_term, self.last_index
+
+    @property
+    def writable_index(self) -> int:
+        """The last index that may reach the disk."""
+        index = self.witnessed_index
+        return self.last_index if index is None else max(index, self.commit_index)
+
+    @property
+    def written_position(self) -> tuple[int, int]:
+        """(term, index) of the last entry that was passed to the disk."""
+        return self.get_term(self._written_index), self._written_index
 
     @property
     def byte_count(self) -> int:
@@ -130,6 +143,12 @@ class EntryLog:
         del self._offsets[:count]
         del self._configurations[: self._find_configuration(index)]
 
+    def drop_unwitnessed_entries(self) -> None:
+        """Call when a leadership ends. The effect is that of a crash before their sync."""
+        index, self.witnessed_index = self.writable_index, None
+        if index < self.last_index:
+            self._truncate(index)
+
     def take_new_entries(self) -> list[Entry]:
         """Return the entries that were appended since the last call."""
         entries = self._entries[self._reported_index - self.base_index :]
@@ -137,8 +156,8 @@ class EntryLog:
         return entries
 
     def begin_write(self) -> list[Entry]:
-        self._written_index = self.last_index
-        return self._entries[self.synced_index - self.base_index :]
+        index = self._written_index = self.writable_index
+        return self._entries[self.synced_index - self.base_index : index - self.base_index]
 
     def finish_write(self) -> None:
         self.synced_index = self._written_index

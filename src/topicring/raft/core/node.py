@@ -163,12 +163,12 @@ class Node:
 
     def needs_write(self) -> bool:
         log = self.local.log
-        return log.synced_index < log.last_index or not self.local.is_hard_state_synced
+        return log.synced_index < log.writable_index or not self.local.is_hard_state_synced
 
     def is_write_due(self, now: float) -> bool:
         """Like `needs_write`, but batch what no commit waits for. The next message is the timer."""
         local, log = self.local, self.local.log
-        if log.synced_index == log.last_index:
+        if log.synced_index == log.writable_index:
             return not local.is_hard_state_synced
         if self._write_deadline is None:
             self._write_deadline = now + local.timing.deferred_sync_delay
@@ -345,6 +345,7 @@ class Node:
         """End any leadership or campaign. The lease stays: later leaders honour it."""
         if self.leader is not None:
             self.leader = None
+            self.local.log.drop_unwitnessed_entries()
             self.local.leader_heard_at = now  # It has confirmed its own rounds until now.
             self._reset_election_timer(now)
         self.local.leader_id = None

@@ -357,6 +357,16 @@ def limit_commit_by_leases(index: int, followers: Iterable[Progress], now: float
     return index
 
 
+def needs_witness(configuration: Configuration, leader_id: MemberId, host: str) -> bool:
+    """Return whether the leader may sync an entry only after a follower has appended it.
+
+    After a resume from a memory snapshot it reuses positions, and no follower takes those entries.
+    But a sole voter has no witness, and a snapshot of one host restores all of its members.
+    """
+    has_other_host = any(member.peer.host != host for member in configuration.members)
+    return has_other_host and not has_quorum(configuration, {leader_id})
+
+
 def can_commit(index: int, first_index_of_term: int) -> bool:
     """A majority does not protect an entry of an earlier term until one of this term follows."""
     return index >= first_index_of_term

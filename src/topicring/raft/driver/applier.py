@@ -41,7 +41,7 @@ class Applier:
     def __init__(self, machine: StateMachine[Any], log: EntryLog, point: SnapshotPoint) -> None:
         self.machine = machine
         self._log = log
-        self.applied_index = point.index
+        self.applied_index = self._tracked_index = point.index
         self.configuration = point.configuration
         self.replay_cost = 0  # Of the entries applied since the last snapshot on disk.
         self.stored_ratio = 1.0  # The bytes on disk for each byte of the state, as last measured.
@@ -52,7 +52,14 @@ class Applier:
         entries = self._log.take_new_entries()
         if entries:
             self.machine.track_entries(entries)
+            self._tracked_index = entries[-1].index
         return bool(entries)
+
+    def discard_dropped_entries(self) -> None:
+        """A leader that steps down may drop entries without replacing them."""
+        if self._tracked_index > self._log.last_index:
+            self._tracked_index = self._log.last_index
+            self.machine.discard_entries(self._tracked_index + 1)
 
     def add_proposal(
         self, index: int, leader: Leader, *, needs_copies: bool, is_write: bool = False

@@ -380,6 +380,7 @@ class Driver:
 
     def _apply_entries(self) -> None:
         log, applier = self._log, self._applier
+        applier.discard_dropped_entries()
         applier.fail_stale_proposals(self._node.leader)
         applier.apply_batch()
         if applier.applied_index < log.commit_index:
@@ -435,7 +436,7 @@ class Driver:
     def _notify_waiters(self) -> None:
         local, leader, applier = self._local, self._node.leader, self._applier
         role = (local.term, local.leader_id, leader and leader.successor_id, local.impairment)
-        # A truncation always changes the term of the last entry.
+        # A truncation always changes the role, or the term of the last entry.
         state = (applier.applied_index, self._log.last_term, role)
         if state != self._notified_state:
             self._notified_state = state
@@ -487,6 +488,7 @@ class Driver:
         messages = self._node.close(self._runtime.get_time())
         if not is_silent:  # The last status would acknowledge entries.
             self._messenger.send_messages(messages)
+        self._applier.discard_dropped_entries()
         self._applier.fail_stale_proposals(None)
         self._changed.notify()
         self._read_progress.notify()

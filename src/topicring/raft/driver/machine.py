@@ -21,6 +21,9 @@ class StateMachine(Protocol[State]):
         acknowledges it, counts it toward a commit or uses a lease that depends on it.
         """
 
+    def discard_entries(self, first_index: int) -> None:
+        """Forget the tracked entries from `first_index` on, which have left the log."""
+
     def apply_entry(self, entry: Entry) -> object:
         """Apply the next committed entry, of any kind. The result goes to its proposer."""
 

@@ -30,10 +30,6 @@ async def load_replica(disk: Disk, rng: random.Random) -> StoredReplica | None:
     if stored is None:
         return None
     found = watermark.decode_watermark(disk.read_watermark())
-    if found and found.reusable_index is not None and found.stored_identity == stored.identity:
-        await _truncate_log(disk, stored, found.reusable_index)
-        watermark.write_watermark(disk, msgspec.structs.replace(found, reusable_index=None))
-        return await load_replica(disk, rng)
     mark = continue_watermark(stored, found, rng, is_upgrade)
     watermark.write_watermark(disk, mark)
     return dataclasses.replace(
@@ -43,14 +39,6 @@ async def load_replica(disk: Disk, rng: random.Random) -> StoredReplica | None:
         id_origin=mark.id_origin,
         group_clock_offset=mark.group_clock_offset,
     )
-
-
-async def _truncate_log(disk: Disk, stored: StoredReplica, last_index: int) -> None:
-    kept_entries = [entry for entry in stored.entries if entry.index <= last_index]
-    if kept_entries:
-        await disk.append(stored.hard_state, kept_entries[-1:])
-    elif stored.entries:
-        await disk.save_snapshot(stored.snapshot, keep_later_entries=False)
 
 
 def continue_watermark(

@@ -21,7 +21,6 @@ class Watermark(msgspec.Struct, frozen=True, array_like=True, tag=1):
     lost_position: Position = (0, 0)  # The furthest that an earlier id of this boot had synced.
     id_origin: IdOrigin = IdOrigin.START
     group_clock_offset: float | None = None  # As of the last write.
-    reusable_index: int | None = None  # After a change of the id, later entries must be deleted.
 
     @property
     def stored_identity(self) -> Identity:

@@ -61,7 +61,7 @@ class LogWriter:
             return
         self._is_writing = True
         hard_state, entries = self._node.begin_write()
-        position = self._node.local.log.last_position
+        position = self._node.local.log.written_position
         self._written_state = hard_state, position
         self._lower_watermark(position)
         if entries and (barrier := self.barrier(None)):
@@ -83,11 +83,8 @@ class LogWriter:
     def replace_member_id(self) -> None:
         """Store a new id for the next `load_replica`, also that of a later process."""
         local, mark = self._node.local, self._watermark
-        index = local.get_reusable_index()
         renewed = replace(
             mark,
-            last_position=min(mark.last_position, (local.log.get_term(index), index)),
-            reusable_index=index if index < local.log.last_index else None,
             identity=replace(mark.identity, member_id=generate_id(local.rng)),
             label_id=mark.stored_identity.member_id,
             id_origin=local.get_next_id_origin(),
@@ -138,7 +135,7 @@ class LogWriter:
         log, point = self._node.local.log, snapshot.point
         hard_state, _ = self._node.begin_write()
         # A received snapshot replaces the whole log.
-        position = (point.term, point.index) if self._node.is_installing else log.last_position
+        position = (point.term, point.index) if self._node.is_installing else log.written_position
         entries = list(map(log.get_entry, range(point.index + 1, position[1] + 1)))
         self._lower_watermark(position)
         await self._disk.create(self._watermark.stored_identity, hard_state, snapshot, entries)

@@ -46,14 +46,17 @@ class RangeMachine:
         self._on_command = on_command
 
     def track_entries(self, entries: Sequence[Entry]) -> None:
-        while self.pending and next(reversed(self.pending)) >= entries[0].index:
-            self.pending.popitem()
+        self.discard_entries(entries[0].index)
         for entry in entries:
             if entry.command:
                 command = decode_command(entry.command, self._manifest.dimensions)
                 self.pending[entry.index] = command
                 if isinstance(command, Release):
                     self._directory.merge_records([command.target_record])
+
+    def discard_entries(self, first_index: int) -> None:
+        while self.pending and next(reversed(self.pending)) >= first_index:
+            self.pending.popitem()
 
     def apply_entry(self, entry: Entry) -> object:
         if self._change_floor is None:

@@ -110,7 +110,8 @@ def test_lease_is_unusable_until_the_log_matches_the_grant():
     group.intercept_messages(lambda _, receiver, __: receiver not in (1, 6))
     group[6].start()
     group.run_for(0.01)
-    # One round confirms the pending request and commits an entry that member 6 never receives.
+    # One reply confirms the pending request and commits an entry that member 6 never receives.
+    group[3].sync_delay = 0.004
     group.intercept_messages(lambda _, receiver, m: receiver == 6 and m.previous_index)
     group.commit_write(bytes(100_000))
     group.run_for(0.1)

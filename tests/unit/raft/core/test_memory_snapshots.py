@@ -114,6 +114,61 @@ def test_entry_that_a_restored_leader_writes_at_a_forgotten_position_reaches_no_
     assert all(server.log.last_index < index for server in group.running)
 
 
+def resume_leader_after_write(voter_count):
+    """Return a group on several hosts, whose leader has forgotten an acknowledged write."""
+    group = Group(voter_count, get_institution=lambda _: "one", is_multi_host=True).start()
+    group.has_memory_snapshots = True
+    group.run_for(10)
+    resume_member = take_snapshot(group, 1, MAX_TIME_GAP + 1)
+    group.commit_write(b"acknowledged")
+    resume_member()
+    return group
+
+
+def check_stored_commands(group):
+    group.run_until_repaired()
+    group.commit_write(b"")
+    assert group.leader.log.commit_index == group.checker.commit_index
+    for server in group.running:
+        assert all(entry.command != b"other" for entry in server.images[-1].entries)
+    assert any(entry.command == b"acknowledged" for entry in group.leader.images[-1].entries)
+
+
+@pytest.mark.parametrize("voter_count", [3, 5])
+@pytest.mark.parametrize("has_watermark", [True, False], ids=["restart", "reboot"])
+def test_restored_leader_stores_no_entry_at_a_forgotten_position(has_watermark, voter_count):
+    group = resume_leader_after_write(voter_count)
+    group.isolate_members(1)
+    group[1].propose(b"other")
+    group.run_for(10)
+    group[1].start(has_watermark)
+    group.heal_partitions()
+    check_stored_commands(group)
+
+
+def test_entries_at_forgotten_positions_win_no_election():
+    group = resume_leader_after_write(3)
+    group[3].crash()
+    group.isolate_members(1)
+    group[1].propose(b"other", entry_count=3)
+    group.run_for(10)
+    group.heal_partitions()
+    group.run_for(30)
+    group[3].start()
+    check_stored_commands(group)
+
+
+def test_follower_in_unbroken_contact_does_not_adopt_the_clock_of_a_restored_leader():
+    group = resume_leader_after_write(5)
+    last_index = group[2].log.last_index
+    group.intercept_messages(lambda _, receiver_id, __: receiver_id == 1)
+    for _ in range(1000):  # Its rounds overtake the forgotten ones.
+        group[1].advance()
+    group[1].propose(b"other", entry_count=3)
+    group.run_for(0.1)
+    assert group[2].log.last_index == last_index
+
+
 def test_snapshot_under_15_s_old_elects_a_leader_without_the_write_if_its_holders_are_silent():
     """A limit: the 3 running voters see what they would see after a short pause."""
     group = resume_beside_lagging_voters(3, MAX_TIME_GAP - 1)

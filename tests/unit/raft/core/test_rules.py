@@ -10,6 +10,7 @@ from tests.unit.raft.core import test_elections as elections
 from tests.unit.raft.core import test_forks as forks
 from tests.unit.raft.core import test_leases as leases
 from tests.unit.raft.core import test_membership as membership
+from tests.unit.raft.core import test_memory_snapshots as snapshots
 from tests.unit.raft.core import test_recovery as recovery
 from topicring.protocol.raft_state import DiskTrust
 from topicring.raft.core import rules
@@ -91,6 +92,10 @@ MUTATIONS = {
     "limit_commit_by_leases": (
         lambda index, *_: index,
         leases.test_commit_waits_for_an_unreachable_lease_holder,
+    ),
+    "needs_witness": (
+        lambda *_: False,
+        partial(snapshots.test_restored_leader_stores_no_entry_at_a_forgotten_position, False, 5),
     ),
     "can_commit": (
         allow_all,
