@@ -175,4 +175,10 @@ throughout the 45 s; which of them kept the peer waiting was not examined.
 
 Both changes were made during the campaign, which ran without them.
 
-Later seeds of that campaign: 811176 is [bug 9.1](bugs/bug-9.1-confirmed-election-drops-applied-entries.md). 810671 and 811403 have the message of 810202, and were not diagnosed.
+Three later seeds of that campaign failed. The last two have the message of 810202, and were replayed on commit dce63c2c.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 811176 | A recovery dropped applied entries. | [Bug 9.1](bugs/bug-9.1-expired-leader-deletes-committed-entries.md). |
+| 811403 | No member disputed a mistaken recovery. | That of 810202. Of 4 slots, p0 was destroyed and p1 cut off. The other two acknowledged nothing in the 134 s of the partition. |
+| 810671 | A rolled-back follower kept its id. | Another fault of the simulator. It rolled back a disk and its watermark by under 15 s, and required the leader to notice. But that leader handed over 50 ms later, 0.6 s before the follower was back, and only the leader of the same term knows what a follower has reported. This is the documented limit; 600 s of checked requests showed no loss. The wait now also ends when the follower enters a later term. |

@@ -84,11 +84,15 @@ async def _restore_recent_disk(exchange, rng, workload):
             if has_lost_id and not all(each.is_ready for each in nodes):
                 await recover_ranges(exchange, next(each for each in nodes if each is not node))
         if is_observed:
-            await exchange.wait_until(
-                lambda: node.replica and node.replica.identity.member_id != member_id
-            )
+            await exchange.wait_until(lambda: _has_new_id_or_term(node, member_id, log.term))
     await asyncio.sleep(5)
     await workload.stop()
+
+
+def _has_new_id_or_term(node, member_id, term):
+    """A leader that hands over before `node` has restarted cannot notice its rollback."""
+    replica = node.replica
+    return replica and (replica.identity.member_id != member_id or replica.log.term > term)
 
 
 def _has_majority_without(exchange, configuration, node):
