@@ -263,8 +263,8 @@ def execute_plan(
     create_plan: Callable[[ProgressCallback], contextlib.AbstractContextManager[SyncPlan]],
     dry_run: bool,
     as_json: bool,
-) -> None:
-    """Apply the plan, or only check it, and print its summary."""
+) -> int:
+    """Apply the plan, or only check it, and print its summary. Return `count_unproven_rows`."""
     with contextlib.ExitStack() as stack:
         with show_progress() as on_progress:
             plan = stack.enter_context(create_plan(on_progress))
@@ -273,6 +273,7 @@ def execute_plan(
         _describe_plan(reader, plan, dry_run, as_json).print_entries(as_json)
         if dry_run:
             plan.check_limits()
+        return plan.count_unproven_rows()
 
 
 class _Report:

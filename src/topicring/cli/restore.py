@@ -6,6 +6,8 @@ import click
 
 from topicring.cli.files import add_input_options, add_plan_options, execute_plan
 from topicring.cli.options import add_client_options
+from topicring.cli.query import PARTIAL_EXIT_CODE
+from topicring.cli.terminal import print_line
 from topicring.client.sync_client import Client
 from topicring.files.limits import WriteLimits
 from topicring.files.reader import DescriptorReader
@@ -32,7 +34,7 @@ def run_restore(
 
     It registers the export's rows under their own publishers, and then deletes the descriptors
     that the export proves absent. Only an administrator can restore other publishers. The limits
-    on deletions are those of `sync`.
+    on deletions are those of `sync`. It exits with 3 if it keeps descriptors for lack of proof.
 
     \b
     Examples:
@@ -41,4 +43,11 @@ def run_restore(
     """
     options = SyncOptions(max_delete, removable_fields, limits=limits)
     create_plan = functools.partial(plan_restore, client, reader, publisher, options)
-    execute_plan(client, reader, create_plan, dry_run, as_json)
+    if kept_count := execute_plan(client, reader, create_plan, dry_run, as_json):
+        print_line(
+            f"PARTIAL RESTORE: the index {'would differ' if dry_run else 'differs'} from the "
+            f"export. Descriptors kept because it does not prove them absent: {kept_count:,}. "
+            "Restore a complete export of this exchange, or remove them with `sync` or `delete`.",
+            is_error=True,
+        )
+        raise click.exceptions.Exit(PARTIAL_EXIT_CODE)

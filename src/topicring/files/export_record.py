@@ -36,11 +36,13 @@ class ExportRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def is_complete(self) -> bool:
         return not (self.missing_ranges or self.unproven_publishers)
 
+    def selects_rows(self, publisher: str, source: str) -> bool:
+        return self.publisher in (None, publisher) and self.source in (None, source)
+
     def proves_rows(self, publisher: str, source: str) -> bool:
         """Return whether the export has all rows of that source, outside its missing ranges."""
-        is_selected = self.publisher in (None, publisher) and self.source in (None, source)
-        unproven = self.unproven_publishers
-        return is_selected and publisher not in unproven and ANY_PUBLISHER not in unproven
+        is_proven = {publisher, ANY_PUBLISHER}.isdisjoint(self.unproven_publishers)
+        return is_proven and self.selects_rows(publisher, source)
 
 
 def decode_record(value: object) -> ExportRecord:

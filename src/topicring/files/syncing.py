@@ -113,6 +113,14 @@ class SyncPlan:
         table = self._published if change == "withdrawn" else self._rows
         return (row.source for row in table.read_rows(self._source_rows[change]))
 
+    def count_unproven_rows(self) -> int:
+        """Count the `uncovered` descriptors, except those outside the export's selection."""
+        records, name = self.coverage.records, self.coverage.exported_publisher
+        return sum(
+            all(record.selects_rows(name or row.publisher, row.source) for record in records)
+            for row in self._published.read_rows(self.uncovered)
+        )
+
     def count_publisher_changes(self) -> dict[str, dict[str, int]]:
         """Return the registered and the deleted count of each publisher that changes, by name."""
         registered = Counter(row.publisher for row in self._rows.read_rows(self.registrations))

@@ -133,8 +133,9 @@ def test_export_of_one_source_covers_no_other(run_command, register, export_file
     register("alice", "a")
     expected, path = export_rows(run_command), export_file("--source", "a", name=name)
     register("alice", "a", [3, 2, 1])
-    summary = json.loads(run_command(command, path, "--json").stdout)
-    assert (summary["deleted"], summary["uncovered"]) == (1, 1)
+    result = run_command(command, path, "--json")
+    summary = json.loads(result.stdout)
+    assert (summary["deleted"], summary["uncovered"], result.exit_code) == (1, 1, 0)
     assert export_rows(run_command) == expected
 
 
@@ -172,6 +173,28 @@ def test_partial_export_covers_no_source_of_a_missing_range(
     assert len(export_rows(run_command)) == len(expected) + 1
     assert "1 deleted" in run_command(command, path, "--max-delete", 1).stdout
     assert export_rows(run_command) == expected
+
+
+@pytest.mark.parametrize("options", [[], ["--dry-run"], ["--json"]])
+@pytest.mark.parametrize(
+    "record_changes",
+    [
+        {"unproven_publishers": ["alice"]},
+        {"exchange_id": "other"},
+        {"missing_ranges": [{"start": "8" + "0" * 95, "end": None}]},
+    ],
+)
+def test_restore_that_keeps_descriptors_for_lack_of_proof_exits_with_3(
+    run_command, register, export_file, record_changes, options
+):
+    register("alice", "a", LOW_VECTOR)
+    path = export_file(**record_changes)
+    assert run_command("restore", path, *options).exit_code == 0
+    register("alice", "later", HIGH_VECTOR)
+    result = run_command("restore", path, *ANY_DELETION, *options)
+    assert result.exit_code == 3
+    assert "PARTIAL RESTORE" in result.stderr and "absent: 1." in result.stderr
+    assert list_sources(run_command) == ["alice/a", "alice/later"]
 
 
 def test_missing_ranges_of_another_exchange_cover_nothing(run_command, register, export_file):
