@@ -41,3 +41,13 @@ def test_concurrent_instances_check_merge_clean_up_and_detect_a_loss(tmp_path):
             client.delete(client.query(generate_vectors("topics", 1, 5)[0], k=1).results[0].id)
         summary = read_report(start_bench(f"{common} --duration 0"), 1)["summary"]
         assert (summary["listed_descriptors"], summary["lost_results"]) == (1999, 1)
+
+
+def test_harvest_is_checked_and_cleaned_up(tmp_path):
+    common = f"{OPTIONS} --peers 3 --data-dir {tmp_path}"
+    harvest = "--harvest-rate 600 --harvest-publishers 2 --harvest-sources 1000"
+    report = read_report(start_bench(f"{common} {harvest} --duration 3"))
+    assert report["stages"][0]["harvest_rate"] > 0
+    assert report["summary"]["listed_descriptors"] > 2800
+    summary = read_report(start_bench(f"{common} --duration 0"))["summary"]
+    assert summary["listed_descriptors"] == 2000

@@ -14,7 +14,9 @@ from topicring.bench.http_client import CONNECTION_FAILED, TIMED_OUT, HttpClient
 from topicring.bench.settings import BenchmarkError
 from topicring.model.api import (
     DEFAULT_WRITE_TIMEOUT,
+    MAX_BATCH_SIZE,
     MAX_PAGE_SIZE,
+    BatchDeleteRequest,
     BatchRegisterRequest,
     BatchResponse,
     Descriptor,
@@ -79,26 +81,45 @@ class ExchangeApi:
         return msgspec.json.decode(body, type=response_type)
 
     async def find_nearest(self, vector: list[float]) -> list[Hit]:
-        request = msgspec.json.encode(QueryRequest(vector=vector, k=1))
-        body = await self._send_until_accepted("POST", "/v1/query", request, None, READ_TIMEOUT)
-        return msgspec.json.decode(body, type=QueryResponse).results
+        return msgspec.json.decode(await self.send_query(vector, 1), type=QueryResponse).results
+
+    async def send_query(self, vector: list[float], k: int) -> bytes:
+        request = msgspec.json.encode(QueryRequest(vector=vector, k=k))
+        return await self._send_until_accepted("POST", "/v1/query", request, None, READ_TIMEOUT)
 
     async def write_json(self, path: str, body: bytes, idempotency_key: str = "") -> bytes:
         key = idempotency_key or generate_idempotency_key(self._rng)
         return await self._send_until_accepted("POST", path, body, key, WRITE_TIMEOUT)
 
-    async def register_batch(self, descriptors: list[RegisterRequest]) -> None:
-        """Resend only the rows that failed, so that one slow range adds no load to the others."""
+    async def register_batch(self, descriptors: list[RegisterRequest]) -> list[str]:
+        """Return the ids, in the order of `descriptors`."""
+        return await self._write_batch("/v1/descriptors/batch", BatchRegisterRequest, descriptors)
+
+    async def delete_ids(self, ids: list[str]) -> None:
+        for start in range(0, len(ids), MAX_BATCH_SIZE):
+            batch = ids[start : start + MAX_BATCH_SIZE]
+            await self._write_batch("/v1/descriptors/delete", BatchDeleteRequest, batch)
+
+    async def _write_batch(
+        self, path: str, build_request: Callable[[list[T]], object], items: list[T]
+    ) -> list[str]:
+        """Resend only the items that failed, so that one slow range adds no load to the others."""
+        ids: list[str] = []
 
         def encode_failed_rows(response: bytes) -> bytes:
+            nonlocal ids, items
             results = msgspec.json.decode(response, type=BatchResponse).results
-            rows = zip(descriptors, results, strict=True)
-            descriptors[:] = [descriptor for descriptor, result in rows if result.error]
-            return msgspec.json.encode(BatchRegisterRequest(descriptors))
+            ids = ids or [result.id for result in results]
+            items = [item for item, result in zip(items, results, strict=True) if result.error]
+            return msgspec.json.encode(build_request(items))
 
-        body = msgspec.json.encode(BatchRegisterRequest(descriptors))
-        key, path = generate_idempotency_key(self._rng), "/v1/descriptors/batch"
-        await self._send_until_accepted("POST", path, body, key, WRITE_TIMEOUT, encode_failed_rows)
+        body, key = msgspec.json.encode(build_request(items)), generate_idempotency_key(self._rng)
+        encode_failed_rows(
+            await self._send_until_accepted(
+                "POST", path, body, key, WRITE_TIMEOUT, encode_failed_rows
+            )
+        )
+        return ids
 
     async def list_descriptors(self) -> AsyncIterator[list[Descriptor]]:
         path = f"/v1/descriptors?limit={MAX_PAGE_SIZE}&timeout_ms=15000"

@@ -3,8 +3,9 @@
 A write of another benchmark instance may be reflected in a read or not.
 """
 
+import itertools
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -12,6 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.bench import workload
+from topicring.bench.catalogs import Catalog, parse_harvest_source
+from topicring.bench.harvest_registers import HarvestRegisters
 from topicring.bench.history import (
     Answer,
     History,
@@ -35,7 +38,7 @@ from topicring.oracle.search import find_nearest_rows
 
 # Ids break ties, and brute force does not know them, so it keeps a few rows past the k-th.
 TIE_ROWS = 4
-_PRESENT = "present"  # The value of every descriptor: the benchmark never changes metadata.
+_PRESENT = "present"  # The value of a descriptor whose metadata never changes.
 _AFTER_ALL_WRITES = Span(math.inf, math.inf)
 
 
@@ -46,19 +49,31 @@ class Violation(NamedTuple):
 
 def check_answers(settings: Settings, history: History) -> Iterator[Violation]:
     metric = workload.get_metric(settings.profile)
-    queries = convert_to_stored([answer.vector for answer in history.answers], metric)
-    if not len(queries):
+    answers: list[tuple[Answer, list[Hit]]] = []
+    for answer in history.answers:
+        try:
+            answers.append((answer, msgspec.json.decode(answer.body, type=QueryResponse).results))
+        except msgspec.DecodeError as error:
+            yield Violation("wrong", f"the response to {answer.vector} is malformed: {error}")
+    if not answers:
         return
-    written = _WrittenRegisters(settings, history.writes)
-    all_loaded = _find_nearest_loaded(settings, queries)
-    for answer, vector, loaded in zip(history.answers, queries, all_loaded, strict=True):
+    queries = convert_to_stored([answer.vector for answer, _ in answers], metric)
+    written = _WrittenRegisters(settings, history.writes, history.catalogs)
+    radii = [hits[-1].distance if len(hits) >= settings.k else math.inf for _, hits in answers]
+    all_harvested = written.harvest.find_neighbours(queries, radii)
+    for (answer, hits), vector, loaded, harvested in zip(
+        answers, queries, _find_nearest_loaded(settings, queries), all_harvested, strict=True
+    ):
         query = reads.Query(vector, settings.k, metric)
-        for kind, detail in _check_answer(answer, query, loaded, written):
+        for kind, detail in _check_answer(answer, hits, query, loaded, harvested, written):
             yield Violation(kind, f"{detail}, for the query {answer.vector}")
 
 
 class _WrittenRegisters:
-    def __init__(self, settings: Settings, writes: list[Write]) -> None:
+    def __init__(
+        self, settings: Settings, writes: list[Write], catalogs: Sequence[Catalog]
+    ) -> None:
+        self.harvest = HarvestRegisters(settings.profile, catalogs)
         self._profile = settings.profile
         self.row_size = settings.row_size
         self._by_source = {write.source: self._create_register(write) for write in writes}
@@ -101,15 +116,16 @@ def _find_nearest_loaded(settings: Settings, queries: Vectors) -> list[dict[str,
 
 
 def _check_answer(
-    answer: Answer, query: reads.Query, loaded: dict[str, Register], written: _WrittenRegisters
+    answer: Answer,
+    results: list[Hit],
+    query: reads.Query,
+    loaded: dict[str, Register],
+    harvested: list[tuple[float, Register]],
+    written: _WrittenRegisters,
 ) -> Iterator[Violation]:
-    try:
-        results = msgspec.json.decode(answer.body, type=QueryResponse).results
-    except msgspec.DecodeError as error:
-        yield Violation("wrong", f"the response is malformed: {error}")
-        return
     hits = [
-        reads.Row(
+        written.harvest.convert_row(hit)
+        or reads.Row(
             loaded.get(hit.source) or written.find_register(hit.source),
             hit.id,
             _PRESENT,
@@ -125,7 +141,7 @@ def _check_answer(
     distances = compute_distances(np.vstack([vectors, written.vectors]), query.vector, query.metric)
     near += written.own
     indexes = np.flatnonzero(distances <= reads.get_last_rank(query, hits)[0]).tolist()
-    neighbours = [(float(distances[index]), near[index]) for index in indexes]
+    neighbours = [(float(distances[index]), near[index]) for index in indexes] + harvested
     for violation in reads.check_omitted_neighbours(query, hits, neighbours, span):
         is_written = violation.register is not None and violation.register.writes
         yield Violation("stale" if is_written else "lost", violation.message)
@@ -133,6 +149,8 @@ def _check_answer(
 
 def _check_metadata(rows: Iterable[Hit | Descriptor], row_size: RowSize) -> Iterator[Violation]:
     for row in rows:
+        if parse_harvest_source(row.source):
+            continue  # Its metadata selects its register.
         if row.metadata != (derive_metadata(row.source, row_size) or {}):
             yield Violation("wrong", f"{row.source!r} has other metadata than was registered")
 
@@ -148,12 +166,14 @@ def _classify_violations(violations: Iterable[registers.Violation]) -> Iterator[
 class ListingChecker:
     """Checks a full listing that starts after all of `writes` have ended."""
 
-    def __init__(self, settings: Settings, writes: list[Write]) -> None:
-        self._written = _WrittenRegisters(settings, writes)
+    def __init__(
+        self, settings: Settings, writes: list[Write], catalogs: Sequence[Catalog] = ()
+    ) -> None:
+        self._written = _WrittenRegisters(settings, writes, catalogs)
         fingerprints = map(_compute_fingerprints, _generate_loaded_chunks(settings))
         self._fingerprints = np.concatenate([np.empty(0, np.uint32), *fingerprints])
         self._is_listed = bytearray(settings.descriptor_count)
-        self._written_rows: dict[str, reads.Row] = {}
+        self._written_rows: dict[Register | str, reads.Row] = {}
         self._last_id = ""
         self._row_size = settings.row_size
 
@@ -170,10 +190,10 @@ class ListingChecker:
                 is_repeated, self._is_listed[row] = bool(self._is_listed[row]), True
                 rows.append(row)
                 vectors.append(descriptor.vector)
-            elif register := self._written.find_register(source):
-                is_repeated = source in self._written_rows
-                listed = reads.Row(register, descriptor.id, _PRESENT, vector=descriptor.vector)
-                self._written_rows[source] = listed
+            elif listed := self._convert_written_row(descriptor):
+                identity = listed.register or descriptor.id
+                is_repeated = identity in self._written_rows
+                self._written_rows[identity] = listed._replace(vector=None)
                 yield from _classify_violations(
                     reads.check_listed_rows([listed], _AFTER_ALL_WRITES)
                 )
@@ -191,9 +211,13 @@ class ListingChecker:
         for row in np.flatnonzero(np.array(self._is_listed) == 0).tolist():
             yield Violation("lost", f"{format_loaded_source(row, self._row_size)} is not listed")
         rows = list(self._written_rows.values())
-        yield from _classify_violations(
-            reads.check_omissions(rows, self._written.own, _AFTER_ALL_WRITES)
-        )
+        written = itertools.chain(self._written.own, self._written.harvest.list_registers())
+        yield from _classify_violations(reads.check_omissions(rows, written, _AFTER_ALL_WRITES))
+
+    def _convert_written_row(self, descriptor: Descriptor) -> reads.Row | None:
+        if register := self._written.find_register(descriptor.source):
+            return reads.Row(register, descriptor.id, _PRESENT, vector=descriptor.vector)
+        return self._written.harvest.convert_row(descriptor)
 
 
 def _generate_loaded_chunks(settings: Settings) -> Iterator[Vectors]:

@@ -3,18 +3,17 @@
 Times are on the monotonic clock, which all processes of one host share.
 """
 
-import functools
 import math
 import re
 
 import msgspec
 
+from topicring.bench.catalogs import Catalog
 from topicring.bench.rows import derive_metadata
 from topicring.bench.settings import Settings
-from topicring.bench.workload import Vectors, generate_vectors
+from topicring.bench.workload import Vectors, generate_stream_vector
 from topicring.model.api import RegisterRequest
 
-_BLOCK_ROWS = 256
 _WRITE_SOURCE = re.compile(r"https://benchmark\.example/streams/([0-9a-f]{12})/([0-9]{9})")
 
 
@@ -42,6 +41,7 @@ class Answer(msgspec.Struct, gc=False):
 class History(msgspec.Struct):
     writes: list[Write] = msgspec.field(default_factory=list)
     answers: list[Answer] = msgspec.field(default_factory=list)
+    catalogs: list[Catalog] = msgspec.field(default_factory=list)
 
 
 def format_write_source(stream_id: int, index: int) -> str:
@@ -55,17 +55,10 @@ def is_write_source(source: str) -> bool:
 
 def derive_write_vector(profile: str, source: str) -> Vectors:
     _, stream_id, index = source.rsplit("/", 2)
-    block, row = divmod(int(index), _BLOCK_ROWS)
-    vector: Vectors = _generate_block(profile, int(stream_id, 16) << 32 | block)[row]
-    return vector
+    return generate_stream_vector(profile, int(stream_id, 16), int(index))
 
 
 def encode_registration(settings: Settings, source: str) -> bytes:
     vector = derive_write_vector(settings.profile, source)
     metadata = derive_metadata(source, settings.row_size)
     return msgspec.json.encode(RegisterRequest(vector.tolist(), source, metadata))
-
-
-@functools.lru_cache(maxsize=256)
-def _generate_block(profile: str, seed: int) -> Vectors:
-    return generate_vectors(profile, _BLOCK_ROWS, seed)

@@ -28,6 +28,8 @@ class Traffic(msgspec.Struct):
     rounds: Histogram = field(default_factory=dict)
     write_latencies: Histogram = field(default_factory=dict)
     write_misses: dict[str, int] = field(default_factory=dict)
+    harvested_row_count: int = 0
+    harvest_latencies: Histogram = field(default_factory=dict)  # Of a batch and its deletions.
     retries: dict[str, int] = field(default_factory=dict)
     send_delays: Histogram = field(default_factory=dict)  # The load generator's own lag.
 
@@ -99,6 +101,8 @@ def merge_traffic(parts: Sequence[Traffic]) -> Traffic:
         rounds=add_counts(part.rounds for part in parts),
         write_latencies=add_counts(part.write_latencies for part in parts),
         write_misses=add_counts(part.write_misses for part in parts),
+        harvested_row_count=sum(part.harvested_row_count for part in parts),
+        harvest_latencies=add_counts(part.harvest_latencies for part in parts),
         retries=add_counts(part.retries for part in parts),
         send_delays=add_counts(part.send_delays for part in parts),
     )

@@ -26,8 +26,11 @@ def format_loaded_source(index: int, row_size: RowSize) -> str:
     source = format_source(index)
     if row_size == "tiny":
         return source
-    slug = _select_text(xxh3_64_intdigest(source.encode()), _SLUG_LENGTH).replace(" ", "-")
-    return f"{source[:-12]}{slug}/{source[-12:]}"
+    return f"{source[:-12]}{format_slug(source)}/{source[-12:]}"
+
+
+def format_slug(seed: str) -> str:
+    return _select_text(xxh3_64_intdigest(seed.encode()), _SLUG_LENGTH).replace(" ", "-")
 
 
 def parse_loaded_source(source: str, row_size: RowSize) -> int | None:

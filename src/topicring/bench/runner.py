@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 import msgspec
 import psutil
 
-from topicring.bench import monitor, workload
+from topicring.bench import harvest, monitor, workload
 from topicring.bench.api import ExchangeApi
 from topicring.bench.checker import ListingChecker, Violation, check_answers
 from topicring.bench.driver import drive_share
@@ -33,9 +33,15 @@ MAX_VIOLATION_EXAMPLES = 10
 async def run_benchmark(
     target: Target, settings: Settings, report_progress: Callable[[str], None]
 ) -> Measurements:
-    async with HttpClient(target.urls) as client, WorkerPool(settings.process_count) as workers:
+    history = History(catalogs=harvest.create_catalogs(settings))
+    async with (
+        HttpClient(target.urls) as client,
+        WorkerPool(settings.process_count) as workers,
+        WorkerPool(len(history.catalogs)) as harvesters,
+    ):
         api = ExchangeApi(client, target.token, target.topic_space)
-        return await _Benchmark(target, settings, api, workers, report_progress).run_phases()
+        benchmark = _Benchmark(target, settings, api, workers, harvesters, history, report_progress)
+        return await benchmark.run_phases()
 
 
 class _Benchmark:
@@ -45,20 +51,28 @@ class _Benchmark:
         settings: Settings,
         api: ExchangeApi,
         workers: WorkerPool,
+        harvesters: WorkerPool,
+        history: History,
         report_progress: Callable[[str], None],
     ) -> None:
         self._target = target
         self._settings = settings
         self._api = api
         self._workers = workers
+        self._harvesters = harvesters  # One process for each catalog.
         self._report_progress = report_progress
         self._results = Measurements(settings)
-        self._history = History()
+        self._history = history
 
     async def run_phases(self) -> Measurements:
         settings, results, client = self._settings, self._results, self._api.client
         await self._verify_manifest()
         load_seconds = await self._load_profile() if await self._is_load_needed() else None
+        if self._history.catalogs:
+            self._report_progress("Loading the catalogs of the harvest")
+            self._history.catalogs = await self._harvesters.run_shares(
+                harvest.load_catalog, self._target, settings, self._history.catalogs
+            )
 
         self._report_progress("Waiting for the ring to settle")
         ring, settle_seconds = await monitor.wait_until_settled(self._api, settings)
@@ -92,7 +106,7 @@ class _Benchmark:
 
     async def _verify_manifest(self) -> None:
         exchange = await self._api.read_json("/v1/exchange", bodies.Exchange)
-        if self._settings.write_rate or self._settings.load != "never":
+        if self._settings.has_writes:
             check_topic_space(exchange, self._target.topic_space)
         metric = workload.get_metric(self._settings.profile)
         if (exchange.dimensions, exchange.metric) != (workload.DIMENSIONS, metric):
@@ -144,15 +158,21 @@ class _Benchmark:
             f"for {settings.duration:g} s"
         )
         delay = self._compute_start_delay(stage_index) + settings.warmup
+        start_time = time.monotonic() + delay
         driving = self._workers.run_shares(
-            drive_share, self._target, settings, stage_index, time.monotonic() + delay
+            drive_share, self._target, settings, stage_index, start_time
+        )
+        harvesting = self._harvesters.run_shares(
+            harvest.harvest_catalog, self._target, settings, self._history.catalogs, start_time
         )
         await asyncio.sleep(delay)
         steal_seconds = psutil.cpu_times().steal
         cpu_cores = await monitor.measure_cpu(self._api.client, settings.duration)
         steal_cores = (psutil.cpu_times().steal - steal_seconds) / settings.duration
-        shares = await driving
-        traffic = merge_traffic([traffic for traffic, _ in shares])
+        shares, harvests = await asyncio.gather(driving, harvesting)
+        self._history.catalogs = [catalog for catalog, _, _ in harvests]
+        self._history.answers += [answer for _, _, answers in harvests for answer in answers]
+        traffic = merge_traffic([share[0] for share in shares] + [share[1] for share in harvests])
         stage = Stage(query_rate, settings.write_rate, traffic, cpu_cores, steal_cores)
         self._results.stages.append(stage)
         for _, history in shares:
@@ -173,7 +193,7 @@ class _Benchmark:
 
     async def _check_listing(self) -> None:
         self._report_progress("Comparing the listing with the acknowledged writes")
-        checker = ListingChecker(self._settings, self._history.writes)
+        checker = ListingChecker(self._settings, self._history.writes, self._history.catalogs)
         self._results.listed_descriptor_count = 0
         async for descriptors in self._api.list_descriptors():
             self._results.listed_descriptor_count += len(descriptors)
@@ -189,9 +209,9 @@ class _Benchmark:
                 ids.append(write.id or await self._repeat_registration(write))
 
         await asyncio.gather(*(collect_ids() for _ in range(CLEANUP_CONCURRENCY)))
-        for start in range(0, len(ids), bodies.MAX_BATCH_SIZE):
-            request = bodies.BatchDeleteRequest(ids[start : start + bodies.MAX_BATCH_SIZE])
-            await self._api.write_json("/v1/descriptors/delete", msgspec.json.encode(request))
+        await self._api.delete_ids(ids)
+        catalogs = self._history.catalogs
+        await self._harvesters.run_shares(harvest.delete_catalog, self._target, catalogs)
 
     async def _repeat_registration(self, write: Write) -> str:
         """Return the id. Repeating the key also keeps a delayed copy from taking effect later."""

@@ -17,6 +17,11 @@ class Target(msgspec.Struct, frozen=True):
     entry_urls: list[str]  # The peers that receive the timed requests.
     token: str
     topic_space: str | None = None
+    harvest_tokens: tuple[str, ...] = ()
+
+    def get_harvest_token(self, publisher_index: int) -> str:
+        tokens = self.harvest_tokens or (self.token,)
+        return tokens[publisher_index % len(tokens)]
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
@@ -37,6 +42,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     seed: int = 2
     query_rates: tuple[float, ...] = (300.0,)
     write_rate: float = 50.0
+    harvest_rate: float = 0.0
+    harvest_publisher_count: int = 5
+    harvest_source_count: int = 100_000
     hot_share: float = 0.0
     hot_topic: int = 0
     k: int = 20
@@ -48,3 +56,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
 
     check_count: int = 2_000
     check_listing: bool = False
+
+    @property
+    def has_writes(self) -> bool:
+        return bool(self.write_rate or self.harvest_rate) or self.load != "never"

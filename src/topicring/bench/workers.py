@@ -25,7 +25,10 @@ class WorkerPool:
         context = multiprocessing.get_context("spawn")
         reader, self._liveness_pipe = context.Pipe(duplex=False)
         self._process_count = process_count
-        self._executor = ProcessPoolExecutor(process_count, context, _initialize_worker, (reader,))
+        # A process starts with its first task, so a pool of 0 starts none.
+        self._executor = ProcessPoolExecutor(
+            process_count or 1, context, _initialize_worker, (reader,)
+        )
 
     async def __aenter__(self) -> Self:
         await self.run_shares(asyncio.sleep, 0)  # Starts the processes before anything is timed.

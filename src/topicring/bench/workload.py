@@ -28,6 +28,7 @@ HOT_FRACTION = 0.4
 COLD_TOPIC_COUNT = 1900
 MODEL_SEED = 20270108
 _BLOCK_ROW_COUNT = 4096
+_STREAM_BLOCK_ROWS = 256
 
 Vectors = NDArray[np.float32]
 
@@ -104,6 +105,18 @@ def generate_topic_vectors(profile: str, topic: int, count: int, seed: int) -> V
     model = build_topic_model(profile)
     topics = np.full(count, topic % len(model.weights), np.uint16)
     return _sample_topics(profile, model, topics, np.random.default_rng(seed))
+
+
+def generate_stream_vector(profile: str, stream_id: int, index: int) -> Vectors:
+    """Return one vector of an endless stream, which any process can compute from its id."""
+    block, row = divmod(index, _STREAM_BLOCK_ROWS)
+    vector: Vectors = _generate_stream_block(profile, stream_id << 32 | block)[row]
+    return vector
+
+
+@functools.lru_cache(maxsize=4096)
+def _generate_stream_block(profile: str, seed: int) -> Vectors:
+    return generate_vectors(profile, _STREAM_BLOCK_ROWS, seed)
 
 
 def format_source(index: int) -> str:

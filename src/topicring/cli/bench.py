@@ -23,6 +23,7 @@ from topicring.cli.operator_options import EXISTING_FILE, FiniteRange, select_gi
 from topicring.cluster.local import LocalCluster
 from topicring.model.api import MAX_BATCH_SIZE, MAX_K
 from topicring.model.manifest import MAX_SAMPLE_ROWS, MIN_SAMPLE_ROWS
+from topicring.trust.authority import Authority
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -99,6 +100,17 @@ def _parse_rates(context: click.Context, option: click.Parameter, text: str) -> 
     help="Queries per second. Each rate is one stage.",
 )
 @_add_setting("--write-rate", _NUMBER, "Writes per second, half of them deletions.")
+@_add_setting("--harvest-rate", _NUMBER, "Changed sources per second, in batches of 500 to 1,000.")
+@_add_setting(
+    "--harvest-publishers", click.IntRange(1, 64), "Their senders.", "harvest_publisher_count"
+)
+@_add_setting("--harvest-sources", _COUNT, "Of all their catalogs.", "harvest_source_count")
+@click.option(
+    "--harvest-token",
+    "harvest_tokens",
+    multiple=True,
+    help="One for each publisher of a running exchange. Repeatable.  [default: --token]",
+)
 @_add_setting("--hot-share", FiniteRange(0, 1), "The share of queries on --hot-topic.")
 @_add_setting("--hot-topic", click.IntRange(0, workload.COLD_TOPIC_COUNT), "0 is the largest.")
 @_add_setting("-k", click.IntRange(1, MAX_K), "Results per query.")
@@ -167,6 +179,7 @@ def _measure_exchange(
     entry_urls: tuple[str, ...],
     entry_url_file: Path | None,
     token: str | None,
+    harvest_tokens: tuple[str, ...],
     topic_space: str | None,
 ) -> Measurements:
     peer_urls, file_token = _collect_urls(urls, url_file)
@@ -180,7 +193,7 @@ def _measure_exchange(
         )
     if entries and not peer_urls:
         raise click.UsageError("--entry-url and --entry-url-file need --url or --url-file")
-    if peer_urls and not token and (settings.write_rate or settings.load != "never"):
+    if peer_urls and not token and settings.has_writes:
         raise click.UsageError("--token is required, except with --load never --write-rate 0")
     startup_seconds = None
     with ExitStack() as stack:
@@ -191,11 +204,15 @@ def _measure_exchange(
             stack.enter_context(cluster)
             startup_seconds = time.monotonic() - started_at
             peer_urls, token = cluster.urls, cluster.token
+            if settings.harvest_rate:
+                authority = Authority.load(cluster.exchange_dir)
+                indexes = range(settings.harvest_publisher_count)
+                harvest_tokens = tuple(authority.issue_token(f"harvest-{i}") for i in indexes)
         else:
             stack.enter_context(
                 report_interruption("The descriptors that it has written remain in the exchange.")
             )
-        target = Target(peer_urls, entries or peer_urls, token.strip(), topic_space)
+        target = Target(peer_urls, entries or peer_urls, token.strip(), topic_space, harvest_tokens)
         measurements = uvloop.run(run_benchmark(target, settings, _report_progress))
     measurements.startup_seconds = startup_seconds
     return measurements
