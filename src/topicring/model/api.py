@@ -11,6 +11,7 @@ from msgspec.structs import asdict
 
 from topicring.curve.interval import KEY_SPACE_END, Interval
 from topicring.model.descriptor import parse_id
+from topicring.model.encoder import EncoderSpec
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
 
@@ -80,7 +81,7 @@ class Position(Struct, forbid_unknown_fields=True, gc=False):
 
 
 class QueryRequest(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
-    """Has either `vector`, or in `like` the id of the descriptor whose vector to use."""
+    """Has one of `vector`, `text`, and in `like` the id of a descriptor whose vector to use."""
 
     vector: list[float] | None = None
     like: str | None = None
@@ -90,6 +91,7 @@ class QueryRequest(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=Fa
     distinct: Literal["source"] | None = None
     max_distance: Annotated[float, Meta(ge=0)] | None = None
     after: Position | None = None
+    text: str | None = None
 
     def has_options(self) -> bool:
         return bool(self.filter or self.distinct or self.after) or self.max_distance is not None
@@ -164,13 +166,17 @@ class QueryStats(Struct, frozen=True, omit_defaults=True, gc=False):
     searched_ranges: list[KeyRange] | None = None
 
 
-class QueryResponse(Struct, frozen=True):
-    """Hits ordered by (distance, id). If `partial`, `missing_ranges` may hold nearer ones."""
+class QueryResponse(Struct, frozen=True, omit_defaults=True):
+    """Hits ordered by (distance, id). If `partial`, `missing_ranges` may hold nearer ones.
+
+    `vector` is present only if the query had `text`. A later page needs it.
+    """
 
     results: list[Hit]
     partial: bool
     missing_ranges: list[KeyRange]
     stats: QueryStats
+    vector: list[float] | None = None
 
 
 class BatchQueryResponse(Struct, frozen=True):
@@ -332,6 +338,7 @@ class Exchange(Struct, frozen=True):
     axis_labels: list[str] | None
     fitted: bool = False
     requires_topic_space: bool = False  # A registration must declare it.
+    encoder: EncoderSpec | None = None
 
 
 def describe_exchange(manifest: Manifest) -> Exchange:
@@ -339,6 +346,7 @@ def describe_exchange(manifest: Manifest) -> Exchange:
     flags = {
         "fitted": bool(manifest.planes),
         "requires_topic_space": bool(manifest.requires_topic_space),
+        "encoder": manifest.encoder or None,
     }
     return convert(asdict(manifest) | flags, Exchange)
 

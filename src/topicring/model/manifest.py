@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 
 from topicring.curve.tiles import Tiles
+from topicring.model.encoder import EncoderSpec
 from topicring.model.errors import InvalidRequestError
 
 Metric = Literal["l2", "cosine"]
@@ -59,6 +60,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     fit: Fit | msgspec.UnsetType = msgspec.UNSET
     # Whether a registration must declare `topic_space`. Never False, which would change the digest.
     requires_topic_space: bool | msgspec.UnsetType = msgspec.UNSET
+    encoder: EncoderSpec | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if not MIN_DIMENSIONS <= self.dimensions <= MAX_DIMENSIONS:
@@ -104,5 +106,5 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
 def require_manifest_format(document: msgspec.Struct, manifest: Manifest) -> None:
     """Give `document` the `format_version` 3 if release 0.5.0 would drop a field of `manifest`."""
-    if manifest.requires_topic_space:
+    if manifest.requires_topic_space or manifest.encoder:
         msgspec.structs.force_setattr(document, "format_version", 3)

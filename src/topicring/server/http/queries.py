@@ -31,12 +31,16 @@ from topicring.server.http.responses import (
 )
 from topicring.server.http.routing import CallFinisher, Operation, RoutedRequest
 from topicring.server.metrics import Metrics
+from topicring.server.text_embedding import TextEmbedder
 
 # In microseconds, as all costs. Any option takes a query out of the class of plain ones. A filter
 # or `after` may need every range, and a long filter is sent to each.
 OPTION_COST = 1_000
 WIDENING_COST = 5_000
 BATCH_QUERY_COST = 100
+TEXT_COST = 5_000  # Of a few words. It rises until the model's limit of tokens.
+MAX_TEXT_COST = 50_000
+TEXT_COST_PER_BYTE = 40
 PLAIN_QUERY_BYTES = 2048
 PARSED_BYTES_PER_COST = 10
 # Every range may receive all of a batch's different filters.
@@ -46,6 +50,8 @@ SLICE_QUERY_COUNT = 32
 SLICE_HIT_COUNT = 1_000
 # The share of its timeout for which a batch's searches wait for its other `like` lookups.
 LOOKUP_WAIT_SHARE = 1 / 8
+# A request without `timeout_ms` waits this long for the peer's first load of the encoder.
+ENCODER_LOAD_TIMEOUT = 60.0
 
 _QUERY_DECODER = msgspec.json.Decoder(api.QueryRequest, float_hook=parse_exact_number)
 _BATCH_DECODER = BatchDecoder(api.BatchQueryRequest, "queries", parse_exact_number)
@@ -60,6 +66,12 @@ class _CostlyFields(msgspec.Struct, gc=False):
     after: msgspec.Raw = _ABSENT
     distinct: str | None = None
     max_distance: float | None = None
+    text: msgspec.Raw = _ABSENT
+
+    def estimate_text_cost(self) -> int:
+        if self.text == _ABSENT:
+            return 0
+        return min(TEXT_COST + TEXT_COST_PER_BYTE * len(self.text), MAX_TEXT_COST)
 
     def estimate_option_cost(self) -> int:
         if self.filter != _ABSENT or self.after != _ABSENT:
@@ -84,6 +96,7 @@ def _estimate_query(byte_count: int, body: Body, _: Mapping[str, str]) -> Demand
     except (ValueError, RecursionError):
         fields = _CostlyFields()
     cost = max(fields.estimate_option_cost(), _estimate_parsing_cost(byte_count))
+    cost += fields.estimate_text_cost()
     return estimate_read(fields.k if 0 < fields.k <= api.MAX_K else 0, cost)
 
 
@@ -103,6 +116,7 @@ def _estimate_batch(byte_count: int, body: Body, _: Mapping[str, str]) -> Demand
     option_cost = sum(query.estimate_option_cost() for query in queries) * BATCH_QUERY_COST
     cost = OPTION_COST + BATCH_QUERY_COST * len(queries) + option_cost // (4 * BASE_COST)
     cost = max(cost, _estimate_parsing_cost(byte_count))
+    cost += sum(query.estimate_text_cost() for query in queries)
     return estimate_read(sum(max(query.k, 0) for query in queries), cost)
 
 
@@ -140,6 +154,7 @@ class QueryHandlers:
         self._coordinator = coordinator
         self._metrics = metrics
         self._fetch_row = fetch_row
+        self._embedder = TextEmbedder(manifest)
 
     def list_operations(self) -> list[Operation]:
         create_operation = functools.partial(Operation, method="POST", kind="read")
@@ -166,7 +181,8 @@ class QueryHandlers:
 
     def _try_start_query(self, call: RoutedRequest, finish_call: CallFinisher) -> bool:
         request, manifest = decode_body(_QUERY_DECODER, call.body), self._manifest
-        if request.vector is None or request.like is not None or request.has_options():
+        has_other_topic = request.like is not None or request.text is not None
+        if request.vector is None or has_other_topic or request.has_options():
             return False
 
         def finish_query(answer: QueryAnswer | Exception) -> None:
@@ -239,7 +255,7 @@ class QueryHandlers:
             for start in range(0, len(requests), SLICE_QUERY_COUNT):
                 first_lookup = len(lookups)
                 for index, request in enumerate(requests[start : start + SLICE_QUERY_COUNT], start):
-                    if request.like:
+                    if request.like or request.text:
                         lookups.append(asyncio.create_task(prepare_query(index)))
                     else:
                         await prepare_query(index)
@@ -295,13 +311,25 @@ class QueryHandlers:
         return Query(vector, request.k, radius, request.distinct is not None, after, clauses)
 
     async def _resolve_vector(self, request: api.QueryRequest, call: RoutedRequest) -> bytes:
-        if request.vector is not None and request.like is None:
-            return encode_vector(request.vector, self._manifest.dimensions, self._manifest.metric)
-        if request.like is not None and request.vector is None:
+        """Return the query's canonical vector. A text also sets `request.vector`."""
+        given = [name for name in ("vector", "like", "text") if getattr(request, name) is not None]
+        if len(given) != 1:
+            found = f"both {given[0]} and {given[1]}" if given else "neither"
+            raise InvalidRequestError(f"a query needs text, or either vector or like, got {found}")
+        if request.like is not None:
             row = await self._fetch_row(parse_id(request.like, "like"), call.get_timeout())
             return row.vector_data
-        given = "neither" if request.like is None else "both"
-        raise InvalidRequestError(f"a query needs either vector or like, got {given}")
+        if request.text is not None:
+            if request.after is not None:
+                raise InvalidRequestError(
+                    "after cannot be combined with text, whose vector differs slightly between "
+                    "peers; send the first page's vector instead"
+                )
+            if not (self._embedder.is_loaded or "timeout_ms" in call.parameters):
+                await self._embedder.wait_for_encoder(ENCODER_LOAD_TIMEOUT)
+                call.deadline = call.runtime.get_time() + call.timeout
+            request.vector = await self._embedder.embed_text(request.text, call.get_timeout())
+        return encode_vector(request.vector, self._manifest.dimensions, self._manifest.metric)
 
     def _encode_answer(
         self, request: api.QueryRequest, answer: QueryAnswer, *, is_plain: bool
@@ -312,4 +340,6 @@ class QueryHandlers:
         )
         # Operators compare the fan-out of plain queries with the one that the grid was fitted for.
         self._metrics.record_query(stats if is_plain else None, is_partial=bool(answer.missing))
-        return encode_query_response(answer.hits, answer.missing, stats)
+        return encode_query_response(
+            answer.hits, answer.missing, stats, None if request.text is None else request.vector
+        )

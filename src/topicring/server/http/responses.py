@@ -77,18 +77,22 @@ def describe_error(error: TopicringError) -> ErrorDetail:
 
 
 def encode_query_response(
-    hits: Sequence[RawHit], missing: Sequence[Interval], stats: QueryStats
+    hits: Sequence[RawHit],
+    missing: Sequence[Interval],
+    stats: QueryStats,
+    vector: list[float] | None = None,
 ) -> bytes:
     """Return the JSON of a `QueryResponse`."""
     parts: list[bytes] = []
     for distance, key, payload in hits:
         parts += b'{"id":"', hexlify(key), b'","distance":', encode_json(distance)
         parts += b",", payload[1:], b","
-    return b'{"results":[%b],"partial":%b,"missing_ranges":%b,"stats":%b}' % (
+    return b'{"results":[%b],"partial":%b,"missing_ranges":%b,"stats":%b%b}' % (
         b"".join(parts[:-1]),
         b"true" if missing else b"false",
         encode_json(list(map(describe_interval, missing))) if missing else b"[]",
         encode_json(stats),
+        b',"vector":' + encode_json(vector) if vector else b"",
     )
 
 

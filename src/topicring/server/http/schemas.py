@@ -50,7 +50,11 @@ def build_schemas(body_types: Iterable[type], manifest: Manifest) -> dict[str, S
         for field, field_schema in schema["properties"].items():
             _refine_field(field_schema, rules.get(name, {}).get(field, {}))
     schemas["QueryRequest"] |= {
-        "oneOf": [_require_fields(vector="array"), _require_fields(like="string")],
+        "oneOf": [
+            _require_fields(vector="array"),
+            _require_fields(like="string"),
+            _require_fields(text="string"),
+        ],
         "not": _require_fields(after="object", distinct="string"),
     }
     return schemas
