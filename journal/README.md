@@ -1,0 +1,131 @@
+# Design journal
+
+One file for each decision: the problem, the options with their numbers, and what failed. A file describes the code
+as it was when the decision was made. [bugs/](bugs/README.md) has one file for each bug.
+
+## Queries and the curve
+
+- [Exact distance bounds for key intervals](curve-geometry.md)
+- [Mistyped filters](filter-mistakes.md)
+- [Compiling the kernels at the first start](first-start.md)
+- [Reducing the peers that a query contacts](fitted-grid.md)
+- [Two rounds or a predicted radius](predicted-radius.md)
+- [CPU per query](query-cpu.md)
+- [Fan-out, replica choice and hedging](query-fanout.md)
+- [Query options and batches](query-options.md)
+- [Reads of unavailable ranges](range-outages.md)
+- [A required topic space](required-topic-space.md)
+- [One routing model for reads](routing-model.md)
+- [The search kernel](search-kernel.md)
+- [Immutable segments](table-segments.md)
+- [Time bounds compare instants](time-bounds.md)
+
+## Writes
+
+- [Bulk loads on 1,000 peers](bulk-load.md)
+- [Proving that no proxy resent a write](connection-id.md)
+- [What a deduplication record holds, and for how long](deduplication.md)
+- [Late writes and reused request ids](late-writes.md)
+- [Limits for each publisher](quotas.md)
+- [A single-row write above the log](single-row-writes.md)
+- [Deletion by source](source-deletion.md)
+- [The CPU cost of a single write](write-cost.md)
+- [Write stalls beside one faulty machine](write-stalls.md)
+
+## Replication and leases
+
+- [Clock stops on two hosts, one after the other](clock-stops.md)
+- [Failure detection: split votes, stalls and slow members](failure-detection.md)
+- [Group size: 5, 10 or 20](group-size.md)
+- [Health is progress](health.md)
+- [The cost of an idle peer](idle-cost.md)
+- [Member ids in place of recovering members](member-ids.md)
+- [Noticing a memory snapshot](memory-snapshots.md)
+- [Leases or quorum reads](quorum-reads.md)
+- [Read leases: failover time, and leases under bulk load](read-leases.md)
+- [No read returns a write from 2 disks](reads-from-three-disks.md)
+- [Three clocks, or none](three-clocks.md)
+
+## Storage
+
+- [Keeping background work off the event loop](event-loop-stalls.md)
+- [The time of a restart of all peers](restart-time.md)
+- [Upgrades without a common stop](rolling-upgrades.md)
+- [Storage faults, transfers and the disk reserve](storage-faults.md)
+- [Storage layout](storage-layout.md)
+- [A logout deleted the watermark](unlinked-watermark.md)
+
+## Membership and balancing
+
+- [Balancing policy](balancing-policy.md)
+- [Founding with thousands of peers](founding.md)
+- [A founding ticket outside the exchange directory](founding-ticket.md)
+- [Gossip](gossip.md)
+- [The handoff after a change of leader](handoff.md)
+- [Showing a range that has no live leader](leaderless-ranges.md)
+- [A region that is cut off, and its return](region-cut.md)
+- [Relocating whole groups](relocation.md)
+- [Returning peers](returning-peers.md)
+- [Shifts that follow flows](shift-flows.md)
+
+## Recovery
+
+- [Elections that an operator confirms](confirmed-elections.md)
+- [When a quarantined copy may be deleted](deleting-quarantined-copies.md)
+- [Disputes, and the end of automatic settlement](disputes.md)
+- [Recovering a range without a majority](recovery.md)
+- [The administrator grants every fence](recovery-grants.md)
+- [Recovering from a disk that may be an old copy](restart-recovery.md)
+- [Groups of 3 voters that lose 2 disks](three-voters.md)
+
+## Network and overload
+
+- [Admission control and load shedding](admission-control.md)
+- [The HTTP server](http-server.md)
+- [CPU per message and per served search](message-cost.md)
+- [One operator's limits, checks and alerts](peer-limits.md)
+- [Peer transport: TLS layer, timers, coalescing and clock samples](peer-transport.md)
+- [Overload that sustains itself](retry-storms.md)
+- [A bounded topology](topology.md)
+
+## Trust
+
+- [A leader confirms the peer that receives a trust change](confirmed-trust-changes.md)
+- [Institutions that administer themselves](institutions.md)
+- [Peer certificates, tokens and revocation](peer-certificates.md)
+- [Revocations that accumulate, and peers that refuse](revocations-and-refusals.md)
+
+## Clients and files
+
+- [What an export proves, and what a restore may delete](export-proof.md)
+- [Import, export and sync](file-commands.md)
+- [Fixed dialects instead of guessing](file-dialects.md)
+- [Starting 1,000 peers on one host](local-launcher.md)
+- [The Python clients](python-client.md)
+
+## Testing and audits
+
+- [Audits of the promises before release 0.4](audit-0.4.md)
+- [The audit of faults that need no operator, before release 0.6](audit-0.6-losses.md)
+- [The code, read against what it relies on](dependency-review.md)
+- [Fault runs of release 0.3.0 on separate machines](fault-runs-0.3.md)
+- [Files, exports and filters under an independent test](files-and-filters-under-test.md)
+- [Formal models](formal-models.md)
+- [Checking client histories](history-checker.md)
+- [How the production code runs in a simulator](injected-environment.md)
+- [Mutations of the safety code](mutations.md)
+- [One oracle](oracle.md)
+- [The recovery rules under an independent test](recovery-rules-under-test.md)
+- [The safety net for rebuilding storage, writes and queries](safety-net.md)
+- [What the first campaigns with the new faults found](seed-campaigns.md)
+- [A deterministic simulator for unmodified asyncio peers](simulator.md)
+
+## Measurements
+
+- [Comparing with single-machine indexes](alternatives.md)
+- [The baseline](baseline.md)
+- [Benchmark method](benchmark-method.md)
+- [4,032 peers on 64 machines](full-size.md)
+- [Peak load on one machine](one-machine.md)
+- [One machine: 0.4 against earlier releases](one-machine-results.md)
+- [1,000 peers in four regions](wide-area.md)
