@@ -23,7 +23,7 @@ from tests.support.balancing import model_workload
 from tests.support.balancing.ring_model import RingModel
 from tests.support.batches import encode_vectors
 from topicring.cluster.manifest import build_manifest
-from topicring.coordinator.coverage import Coverage, build_partition
+from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.coordinator.search import SearchPlan, SpeculativeSearchPlan
 from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
@@ -36,6 +36,7 @@ from topicring.index.landmarks import (
 )
 from topicring.model.grid import build_grid
 from topicring.model.manifest import MAX_SAMPLE_ROWS
+from topicring.model.query import ClientQuery
 from topicring.oracle.search import find_nearest_rows
 from topicring.replica.reads.landmarks import (
     CALIBRATION_ROW_COUNT,
@@ -154,12 +155,13 @@ def measure_ring(manifest, ranges, vectors, queries, nearest, threads):
         queries, homes, home_answers, nearest, strict=True
     ):
         hits = group_hits(manifest, partition, home_answer | expected, owners)
-        plan = SearchPlan(context, Coverage(query.tobytes()), k)
+        plan = SearchPlan(context, ClientQuery(query.tobytes(), k))
         result = run_plan(plan, hits, expected.keys())
         (data, factor), is_cosine = landmarks[home], manifest.metric == "cosine"
         estimate = factor ** (1 + is_cosine) * estimate_radius(query.tobytes(), data, is_cosine)
         predicted_radius = predictor.predict_radius(k, estimate)
-        plan = SpeculativeSearchPlan(context, Coverage(query.tobytes()), k, predicted_radius)
+        plan = SpeculativeSearchPlan(context, plan.query)
+        plan.set_prediction(predicted_radius)
         predicted_result = run_plan(plan, hits, expected.keys())
         predictor.record_radius(k, predicted_radius, plan.radius)
         results.append(result + predicted_result)

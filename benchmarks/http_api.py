@@ -34,8 +34,8 @@ SOURCES = [f"https://data.example/{row}" for row in range(len(VECTORS))]
 HITS = [(RNG.random(), RNG.bytes(48), encode_payload("alice", source)) for source in SOURCES[:20]]
 
 
-def answer_query(vector, k, timeout, callback):
-    callback(QueryAnswer(HITS, [], 6, 6, 2, []))
+def answer_query(query, timeout, ticket, callback):
+    callback(QueryAnswer(HITS, [], 6, 2, []))
 
 
 async def accept_batch(batch, request_id, timeout, is_abandoned):

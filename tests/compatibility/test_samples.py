@@ -14,6 +14,7 @@ from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
 from topicring.fencing.quarantine_store import CopyOrigin
 from topicring.model.batch import build_batch
 from topicring.model.keys import decode_keys
+from topicring.model.query import ClientQuery
 from topicring.protocol.commands import decode_write
 from topicring.protocol.replica_messages import Registration, RowOutcome
 from topicring.raft.core.timing import Timing
@@ -82,7 +83,7 @@ async def test_every_descriptor_is_listed_and_keeps_its_id(sample, expected):
         for descriptor_id, (publisher, source, vector, _) in expected["descriptors"].items():
             batch = build_batch(peer.manifest, publisher, [vector], [source])
             assert batch.get_key(0).hex() == descriptor_id
-            answer = await coordinator.query(batch.vectors[0], 1, TIMEOUT)
+            answer = await coordinator.query(ClientQuery(bytes(batch.vectors[0]), 1), TIMEOUT)
             assert answer.hits[0][:2] == (0.0, batch.get_key(0))
 
 

@@ -6,10 +6,11 @@ import io
 import json
 
 import numpy as np
+import pytest
 from click.testing import CliRunner
 
 from tests.support.faults.exchange import Exchange
-from topicring import AsyncClient, Client
+from topicring import AsyncClient, Client, PartialResultWarning
 from topicring.cli.query import run_query
 from topicring.oracle.distances import compute_distances
 from topicring.oracle.filters import matches_filter
@@ -97,6 +98,18 @@ def check_sync_client(url, catalog):
         answers = client.query_many(catalog.vectors[:2500], 1)
         assert [answer.results[0].id for answer in answers] == catalog.ids[:2500]
         assert client.query_many([]) == []
+        with pytest.warns(PartialResultWarning):
+            options = {"k": 1000, "max_ranges": 1, "explain": True}
+            answers = [
+                client.query([0.5] * 4, **options),
+                *client.query_many([[0.5] * 4], **options),
+            ]
+        for answer in answers:
+            [searched] = answer.stats.searched_ranges
+            assert answer.partial and searched not in answer.missing_ranges
+            assert all(searched.start <= hit.id < (searched.end or "g") for hit in answer.results)
+            assert {(call.range, call.round) for call in answer.stats.calls} == {(searched, 1)}
+        assert not client.query([0.5] * 4, 1000, max_ranges=3).partial
 
 
 async def check_http(session, url, catalog):
@@ -128,6 +141,11 @@ async def check_http(session, url, catalog):
 
 
 def check_command(url, catalog):
+    arguments = ["--url", url, "0.5,0.5,0.5,0.5", "-k", "1000", "--max-ranges", "1", "--explain"]
+    result = CliRunner().invoke(run_query, arguments)
+    assert result.exit_code == 3 and "PARTIAL ANSWER" in result.stderr
+    assert result.stdout.count("Round") == 2
+
     def run_command(*arguments):
         result = CliRunner().invoke(run_query, ["0.5,0.5,0.5,0.5", "--url", url, *arguments])
         assert result.exit_code == 0, result.output

@@ -12,7 +12,7 @@ from tests.simulation import test_quorum_reads as quorum_reads
 from tests.simulation import test_scenarios as scenarios
 from tests.simulation import test_wall_clocks as wall_clocks
 from tests.support.simulation.scheduler import SimulationError
-from topicring.coordinator.filtered_search import _RoundPlan
+from topicring.coordinator.batch_search import _RoundPlan
 from topicring.coordinator.search import SearchPlan
 from topicring.protocol.steps import SourcePhase
 from topicring.raft.core import rules
@@ -146,7 +146,7 @@ MUTATIONS = {
         "is missing",
     ),
     "batch_coverage": (
-        "topicring.coordinator.filtered_search._RoundPlan.accept_reply",
+        "topicring.coordinator.batch_search._RoundPlan.accept_reply",
         ignore_selected_interval,
         query_options.test_batch_routed_by_an_outdated_map_covers_the_moved_keys,
         "is missing",

@@ -8,6 +8,7 @@ import pytest
 from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.script import define_script_test, run_script
 from topicring.coordinator.landmarks import LandmarkCache
+from topicring.model.query import ClientQuery
 from topicring.model.read_policy import ReadPolicy
 
 define_test = define_script_test(5, 5, region_count=4, dimensions=16, uniform_fraction=1.0)
@@ -29,7 +30,9 @@ async def test_restarted_peer_predicts_a_second_after_it_is_ready(controller):
     await controller.exchange.wait_until(lambda: node.is_ready, 0.01)
     await asyncio.sleep(1.0)  # A few round trips between regions.
     vector = history.get_vector(history.keys[0])
-    answer = await node.process.run(node.peer.coordinator.query(vector, 20, 2.0))
+    answer = await node.process.run(
+        node.peer.coordinator.query(ClientQuery(bytes(vector), 20), 2.0)
+    )
     assert (len(answer.searched), answer.rounds) == (2, 1)
 
 

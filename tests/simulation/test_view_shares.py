@@ -9,9 +9,9 @@ from msgspec.structs import astuple
 from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.script import define_script_test
 from topicring.coordinator.admission import estimate_read
-from topicring.coordinator.filtered_search import _RoundPlan
+from topicring.coordinator.batch_search import _RoundPlan
 from topicring.coordinator.search import QueryAnswer
-from topicring.model.query import Query
+from topicring.model.query import ClientQuery
 from topicring.protocol.replica_messages import SELECT, SelectRequest
 from topicring.replica.reads.filtered_search import FilteredSearchService
 
@@ -29,7 +29,7 @@ async def check_light_client_is_answered(
         coordinator, admission = node.peer.coordinator, node.peer.coordinator.admission
         ticket = admission.admit_request(client, estimate_read(200), node.peer.runtime.get_time())
         try:
-            queries = [Query(bytes(8), 1)] * 2
+            queries = [ClientQuery(bytes(8), 1)] * 2
             return await node.process.run(coordinator.query_many(queries, timeout, ticket))
         finally:
             admission.release_request(ticket)

@@ -32,6 +32,7 @@ from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.errors import OutcomeUnknownError
 from topicring.model.keys import decode_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
+from topicring.model.query import ClientQuery
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.protocol.method import NoReplyError, NotSentError
@@ -198,6 +199,9 @@ class FakeExchange:
         runtime = SimulatedRuntime(asyncio.get_running_loop())
         self.endpoint.overload = OverloadMonitor(runtime)
         return Coordinator(runtime, self.endpoint, self.manifest, self.gossip, self.read_policy)
+
+    async def query(self, vector, k, timeout, **options):
+        return await self.coordinator.query(ClientQuery(bytes(vector), k, **options), timeout)
 
     def join_group(self, group_id):
         """Make the coordinator a member, so that it has partners. Call before the first request."""

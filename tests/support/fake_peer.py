@@ -52,26 +52,30 @@ class FakeCoordinator:
         self.filters = []
         self.tasks = TaskSet()
 
-    async def query(self, vector, k, timeout):
+    async def query(self, query, timeout, ticket):
+        """Record the filter, which is tested on real peers, and apply only `is_distinct`."""
+        assert ticket is not None
         self._record_call(timeout)
-        vector = np.frombuffer(vector, np.float32)
-        hits = sorted(
+        self.filters.append(query.filter)
+        vector, hits = np.frombuffer(query.vector, np.float32), {}
+        for hit in sorted(
             (float(np.linalg.norm(row.vectors[0].astype(float) - vector)), key, get_payload(row, 0))
             for key, row in self.rows.items()
-        )
+        ):
+            hits.setdefault(json.loads(hit[2])["source"] if query.is_distinct else hit[1], hit)
         return QueryAnswer(
-            hits=hits[:k],
+            hits=list(hits.values())[: query.k],
             missing=self.missing,
             peers_contacted=len(self.searched) + 1,
-            ranges_searched=len(self.searched),
             rounds=1,
             searched=self.searched,
+            has_failed_range=bool(self.missing),
         )
 
-    def start_query(self, vector, k, timeout, callback):
+    def start_query(self, query, timeout, ticket, callback):
         async def run_query():
             try:
-                result = await self.query(vector, k, timeout)
+                result = await self.query(query, timeout, ticket)
             except Exception as error:
                 result = error
             callback(result)
@@ -79,17 +83,7 @@ class FakeCoordinator:
         self.tasks.spawn(run_query())
 
     async def query_many(self, queries, timeout, ticket):
-        """Record the filters, which are tested on real peers, and apply only `is_distinct`."""
-        assert ticket is not None
-        answers = []
-        for query in queries:
-            self.filters.append(query.filter)
-            answers.append(answer := await self.query(query.vector, len(self.rows), timeout))
-            hits = {}
-            for hit in answer.hits:
-                hits.setdefault(json.loads(hit[2])["source"] if query.is_distinct else hit[1], hit)
-            answer.hits[:] = list(hits.values())[: query.k]
-        return answers
+        return [await self.query(query, timeout, ticket) for query in queries]
 
     async def register(self, batch, request_id, timeout, is_abandoned, full_timeout):
         self._record_call(timeout, request_id)

@@ -22,10 +22,11 @@ from topicring.client.errors import PartialResultError
 from topicring.client.queries import Distinct
 from topicring.client.sync_client import Client
 from topicring.files.spreadsheet import escape_cell
-from topicring.model.api import DEFAULT_K, MAX_K, Hit, QueryResponse
+from topicring.model.api import DEFAULT_K, MAX_K, MAX_RANGES, Hit, QueryCall, QueryResponse
 
 PARTIAL_EXIT_CODE = 3
 MAX_TITLE_LENGTH = 48
+MAX_LISTED_RANGES = 10
 _FIELD_SAMPLE_COUNT = 100
 
 
@@ -45,6 +46,13 @@ _FIELD_SAMPLE_COUNT = 100
 @click.option("--distinct", type=click.Choice(["source"]), help="List each source once.")
 @click.option("--max-distance", type=click.FloatRange(0), help="Omit more distant results.")
 @click.option("--after", metavar="DISTANCE,ID", help="Continue after this result.")
+@click.option(
+    "--max-ranges",
+    type=click.IntRange(1, MAX_RANGES),
+    metavar="N",
+    help="Search only the N most promising ranges. The answer may be partial.",
+)
+@click.option("--explain", is_flag=True, help="Show each call's peer, range, round and time.")
 @click.option("--csv", "as_csv", is_flag=True, help="Print CSV that is safe in a spreadsheet.")
 @click.option("--ids", "show_ids", is_flag=True, help="Show each result's id.")
 @add_client_options
@@ -59,6 +67,8 @@ def run_query(
     distinct: Distinct | None,
     max_distance: float | None,
     after: str | None,
+    max_ranges: int | None,
+    explain: bool,
     as_csv: bool,
     show_ids: bool,
 ) -> None:
@@ -82,6 +92,8 @@ def run_query(
         raise click.UsageError("give exactly one of VECTOR, --vector and --like")
     if as_csv and as_json:
         raise click.UsageError("give at most one of --csv and --json")
+    if as_csv and explain:
+        raise click.UsageError("--explain needs the table or --json, and not --csv")
     conditions, position = parse_filters(filters), None if after is None else _parse_after(after)
     text = vector_argument or vector
     values = parse_vector(text, client) if text else None
@@ -94,6 +106,8 @@ def run_query(
             distinct=distinct,
             max_distance=max_distance,
             after=position,
+            max_ranges=max_ranges,
+            explain=explain,
             allow_partial=False,
         )
     except PartialResultError as error:
@@ -112,7 +126,10 @@ def run_query(
         if show_ids and len(answer.results) == k and not (distinct or answer.partial):
             print_line(f"Next page: --after {answer.results[-1].distance},{answer.results[-1].id}")
     if answer.partial:
-        missing = ", ".join(format_range(entry.start, entry.end) for entry in answer.missing_ranges)
+        listed = answer.missing_ranges[:MAX_LISTED_RANGES]
+        missing = ", ".join(format_range(entry.start, entry.end) for entry in listed)
+        if unlisted_count := len(answer.missing_ranges) - len(listed):
+            missing += f", and {unlisted_count} more that --json lists"
         print_line(
             f"PARTIAL ANSWER: these missing ranges could hold nearer sources: {missing}",
             is_error=True,
@@ -178,10 +195,20 @@ def print_answer(answer: QueryResponse, show_ids: bool = False) -> None:
         print_table(list(shown), list(zip(*shown.values(), strict=True)), ("#", "Distance"))
         print_line()
     stats = answer.stats
+    if stats.calls:
+        rows = list(map(_format_call, stats.calls))
+        print_table(["Round", "Range", "Peer", "ms", "Error"], rows, ("Round", "ms"))
+        print_line()
     print_line(
         f"Results: {len(hits)}. Ranges searched: {stats.ranges_searched}. "
         f"Peers contacted: {stats.peers_contacted}. Rounds: {stats.rounds}."
     )
+
+
+def _format_call(call: QueryCall) -> tuple[str, ...]:
+    duration = "no reply" if call.milliseconds is None else f"{call.milliseconds:.1f}"
+    key_range = format_range(call.range.start, call.range.end)
+    return str(call.round), key_range, call.peer, duration, call.error or ""
 
 
 def _format_title(hit: Hit) -> str:

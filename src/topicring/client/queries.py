@@ -54,6 +54,8 @@ def build_request(
     distinct: Distinct | None,
     max_distance: float | None,
     after: After | None = None,
+    *,
+    max_ranges: int | None = None,
 ) -> api.QueryRequest:
     """Return a request without a vector. The peer checks what JSON can carry."""
     if max_distance == math.inf:
@@ -70,7 +72,8 @@ def build_request(
             f"after must be a Hit, or a mapping with distance and id, got {reprlib.repr(after)}"
         )
     filter_object = copy_filter(conditions)
-    return api.QueryRequest(None, None, k, explain, filter_object, distinct, max_distance, position)
+    options = explain, filter_object, distinct, max_distance, position
+    return api.QueryRequest(None, None, k, *options, max_ranges=max_ranges)
 
 
 def query_nearest(
@@ -86,9 +89,14 @@ def query_nearest(
         answer = yield from call.send_request("POST", "/v1/query", body, api.QueryResponse)
     except InvalidRequestError as error:
         raise InvalidRequestError(_explain_refusal(call, str(error))) from None
-    if answer.partial:  # It may be this peer that is partitioned, rather than the ranges.
+    if _has_failed_range(request, answer):
         call.avoid_peer()
     return answer
+
+
+def _has_failed_range(request: api.QueryRequest, answer: api.QueryResponse) -> bool:
+    """It may then be the entry peer that is partitioned, rather than the range."""
+    return answer.partial and answer.stats.ranges_searched < (request.max_ranges or math.inf)
 
 
 def _explain_refusal(call: RequestAttempts, message: str) -> str:
@@ -159,7 +167,8 @@ def _send_batch(
             failure = build_error(detail.code, f"row {row}: {message}")
             if not is_retryable(failure):
                 raise failure
-        if failure or any(item.partial for item in response.answers):
+        answered = (row for row in rows if row in answers)
+        if failure or any(_has_failed_range(requests[row], answers[row]) for row in answered):
             call.avoid_peer()
         if failure and not (yield from call.wait_for_retry()):
             raise failure

@@ -101,6 +101,7 @@ class Client(BaseClient):
         filter: queries.Filter | None = None,
         distinct: queries.Distinct | None = None,
         max_distance: float | None = None,
+        max_ranges: int | None = None,
         after: queries.After | None = None,
         allow_partial: bool = True,
         explain: bool = False,
@@ -109,12 +110,15 @@ class Client(BaseClient):
         """Return the `k` descriptors nearest to `vector`, or to the descriptor with id `like`.
 
         `filter`, `distinct` and `max_distance` restrict which descriptors qualify, and `after`
-        takes the last hit of the previous page. See docs/http-api.md#query-options.
+        takes the last hit of the previous page. `max_ranges` searches only the most promising
+        ranges, so its answer may be partial. See docs/http-api.md#query-options.
 
         A partial answer emits PartialResultWarning; with `allow_partial=False` it raises
-        PartialResultError. `explain` fills `stats.searched_ranges`.
+        PartialResultError. `explain` fills `stats.searched_ranges` and `stats.calls`.
         """
-        request = queries.build_request(k, explain, filter, distinct, max_distance, after)
+        request = queries.build_request(
+            k, explain, filter, distinct, max_distance, after, max_ranges=max_ranges
+        )
         answer = yield from queries.query_nearest(self._session, vector, like, request, timeout)
         queries.check_answers([answer], allow_partial)
         return answer
@@ -128,12 +132,15 @@ class Client(BaseClient):
         filter: queries.Filter | None = None,
         distinct: queries.Distinct | None = None,
         max_distance: float | None = None,
+        max_ranges: int | None = None,
         allow_partial: bool = True,
         explain: bool = False,
         timeout: float | None = None,
     ) -> Procedure[list[api.QueryResponse]]:
         """Like `query` for each row of a matrix of any length, in batches."""
-        request = queries.build_request(k, explain, filter, distinct, max_distance)
+        request = queries.build_request(
+            k, explain, filter, distinct, max_distance, max_ranges=max_ranges
+        )
         answers = yield from queries.query_many(self._session, vectors, request, timeout)
         queries.check_answers(answers, allow_partial)
         return answers

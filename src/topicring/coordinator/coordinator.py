@@ -3,21 +3,20 @@
 import functools
 from collections import Counter
 from collections.abc import Callable, Sequence
+from typing import Any
 
-import numpy as np
-from numpy.typing import NDArray
-
+from topicring.coordinator.batch_search import BatchSearch
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.deletions import check_deletions
-from topicring.coordinator.fair_queue import Ticket
-from topicring.coordinator.fanout import run_read
-from topicring.coordinator.filtered_search import BatchSearch
+from topicring.coordinator.fair_queue import Flow, Ticket
+from topicring.coordinator.fanout import Fanout, run_read
+from topicring.coordinator.filtered_search import FilteredSearchPlan, SlotClaim
 from topicring.coordinator.leases import ReadClock
 from topicring.coordinator.publishers import count_descriptors
 from topicring.coordinator.quotas import QuotaEnforcer
 from topicring.coordinator.scan import run_scan
-from topicring.coordinator.search import QueryAnswer, start_search
+from topicring.coordinator.search import AnswerCallback, QueryAnswer, create_plan
 from topicring.coordinator.source_deletion import SourceSelector, delete_source
 from topicring.coordinator.writes import (
     AbandonmentCheck,
@@ -32,7 +31,7 @@ from topicring.gossip.gossip import Gossip
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
-from topicring.model.query import Query
+from topicring.model.query import ClientQuery
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
 from topicring.protocol.replica_messages import ScanRequest
 from topicring.runtime.environment import Runtime
@@ -59,7 +58,6 @@ class Coordinator:
             runtime, endpoint, manifest, gossip, read_policy, read_clock
         )
         self._context.get_clock_error = get_clock_error
-        self.start_query = functools.partial(start_search, self._context)
         self.check_deletions = functools.partial(check_deletions, self._context)
         self.charge_rows = QuotaEnforcer(self._context).charge_rows
         self.admission = self._context.admission
@@ -76,17 +74,27 @@ class Coordinator:
     async def close(self) -> None:
         await self._context.tasks.close()
 
+    def start_query(
+        self, query: ClientQuery, timeout: float, ticket: Ticket | None, callback: AnswerCallback
+    ) -> Fanout[Any, Any]:
+        """Like `query`, without a task or a future. See `Fanout.start` for `callback`."""
+        context = self._context
+        if query.filter or query.is_distinct or query.after:
+            claim = SlotClaim(context, ticket.flow if ticket else Flow(), timeout)
+            return FilteredSearchPlan(context, query, claim).start(timeout, callback)
+        return create_plan(context, query).start(timeout, callback)
+
     async def query(
-        self, vector: bytes | NDArray[np.float32], k: int, timeout: float
+        self, query: ClientQuery, timeout: float, ticket: Ticket | None = None
     ) -> QueryAnswer:
-        """Return the top `k` for the canonical `vector`. UnavailableError if no range answers."""
-        return await run_read(functools.partial(self.start_query, bytes(vector), k, timeout))
+        """Return the top k that qualify. UnavailableError if no range answers."""
+        return await run_read(functools.partial(self.start_query, query, timeout, ticket))
 
     async def query_many(
-        self, queries: Sequence[Query], timeout: float, ticket: Ticket | None = None
+        self, queries: Sequence[ClientQuery], timeout: float, ticket: Ticket | None = None
     ) -> list[QueryAnswer | TopicringError]:
-        """Return the result of each query, in order. Only this method applies options."""
-        flow = ticket.flow if ticket else None
+        """Return the result of each query, in order."""
+        flow = ticket.flow if ticket else Flow()
         return await BatchSearch(self._context, queries, timeout, flow).run()
 
     async def register(

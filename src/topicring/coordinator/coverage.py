@@ -32,18 +32,23 @@ class Coverage:
         self._part_bounds: dict[Interval, float] = {}
 
     def find_uncovered(
-        self, partition: Geometry, radius: float, limit: int | None = None
+        self,
+        partition: Geometry,
+        radius: float,
+        limit: int | None = None,
+        max_ranges: int | None = None,
     ) -> list[Interval]:
         """Return up to `limit` unanswered intervals that may hold a hit within `radius`.
 
         The nearest intervals of `partition` come first. An empty result proves the answer exact.
         Any result of `build_partition` gives a valid proof, because it spans the key space and a
-        bound depends on the interval alone.
+        bound depends on the interval alone. With `max_ranges`, only that many of its intervals are
+        considered, and the result proves nothing about the others.
         """
         if partition is not self._partition:
             self._rank_intervals(partition)
         uncovered, whole_answers = [], set(self.answers)
-        for index in self._order:
+        for index in self._order if max_ranges is None else self._order[:max_ranges]:
             # A descriptor at exactly `radius` can still win the tie by its key.
             if self._bounds[index] > radius:
                 break

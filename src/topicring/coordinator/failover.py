@@ -21,6 +21,7 @@ class Subrequest(msgspec.Struct, gc=False):
 
     interval: Interval
     round_number: int
+    start_time: float
     stall_time: float  # From this time on, the next round does not wait for this one.
     retry_time: float = math.inf
     tried_names: tuple[str, ...] = ()  # In this pass over the members.

@@ -9,13 +9,13 @@ import asyncio
 import heapq
 import itertools
 import math
+from collections.abc import Callable
 
 import xxhash
 
 from topicring.model.errors import OverloadedError
 from topicring.runtime.environment import Runtime
 from topicring.runtime.overload import OverloadMonitor
-from topicring.runtime.tasks import Signal
 
 WINDOW_COST = 8_000
 # A request that waits for other peers needs no CPU, so it leaves the window after this multiple of
@@ -29,25 +29,26 @@ MAX_WIDE_SEARCHES_PER_FLOW = 4
 
 
 class WideSearchSlots:
-    """A FIFO semaphore whose waiters keep running. Each is identified, and woken, by its signal."""
+    """A FIFO semaphore whose waiters keep running. Each is identified, and woken, by a callback."""
 
     def __init__(self) -> None:
-        self._signals: list[Signal] = []
+        self._callbacks: list[Callable[[], None]] = []
 
     def has_waiters(self) -> bool:
-        return len(self._signals) > MAX_WIDE_SEARCHES_PER_FLOW
+        return len(self._callbacks) > MAX_WIDE_SEARCHES_PER_FLOW
 
-    def try_acquire_slot(self, signal: Signal) -> bool:
+    def try_acquire_slot(self, callback: Callable[[], None]) -> bool:
         """Keep a position in the queue until `release_slot`, even if this returns False."""
-        if signal not in self._signals:
-            self._signals.append(signal)
-        return signal in self._signals[:MAX_WIDE_SEARCHES_PER_FLOW]
+        if callback not in self._callbacks:
+            self._callbacks.append(callback)
+        return callback in self._callbacks[:MAX_WIDE_SEARCHES_PER_FLOW]
 
-    def release_slot(self, signal: Signal) -> None:
-        if signal in self._signals:
-            self._signals.remove(signal)
-            for holder in self._signals[:MAX_WIDE_SEARCHES_PER_FLOW]:
-                holder.notify()
+    def release_slot(self, callback: Callable[[], None]) -> None:
+        if callback in self._callbacks:
+            was_held = self._callbacks.index(callback) < MAX_WIDE_SEARCHES_PER_FLOW
+            self._callbacks.remove(callback)
+            if was_held and len(self._callbacks) >= MAX_WIDE_SEARCHES_PER_FLOW:
+                self._callbacks[MAX_WIDE_SEARCHES_PER_FLOW - 1]()
 
 
 class Flow:

@@ -22,7 +22,6 @@ from topicring.model.errors import OverloadedError, TopicringError
 from topicring.model.ring import PeerInfo, RangeRecord
 from topicring.protocol.method import Method
 from topicring.protocol.replica_messages import (
-    ClientSelectRequest,
     CountReply,
     CountRequest,
     DeletionCheckReply,
@@ -72,11 +71,17 @@ class ReadPlan(Protocol[Request, Reply]):
         """Apply the reply to a request for `interval`, or raise ValueError and change nothing."""
 
 
-class _Attempt(msgspec.Struct, gc=False):
+class Attempt(msgspec.Struct, gc=False):
+    """One call to one member."""
+
     subrequest: Subrequest
+    interval: Interval
+    round_number: int
     peer: PeerInfo
     record: RangeRecord
     send_time: float
+    duration: float | None = None  # None until its result arrives.
+    failure: str | None = None
 
 
 class Fanout(Generic[Request, Reply]):
@@ -86,12 +91,11 @@ class Fanout(Generic[Request, Reply]):
         plan: ReadPlan[Request, Reply],
         hedge_delay: HedgeDelay,
         timeout: float,
-        on_refusal: Callable[[Interval, OverloadedError], None] | None = None,
-        client_id: int = 0,
     ) -> None:
-        """An overloaded range ends the read, unless `on_refusal` removes it from the plan."""
-        self._on_refusal = on_refusal
-        self._client_id = client_id
+        # An overloaded range ends the read, unless this removes it from the plan.
+        self.on_refusal: Callable[[Interval, OverloadedError], None] | None = None
+        self.on_close: Callable[[], None] | None = None
+        self.attempts: list[Attempt] | None = None  # Set it to a list to collect them.
         self.contacted_names: set[str] = set()
         self.round_count = 0  # The longest chain of sequential batches that has a result.
         self._context = context
@@ -104,7 +108,7 @@ class Fanout(Generic[Request, Reply]):
         self._has_reply = False
         self._failover: Failover | None = None
         self._is_quorum_read = context.read_policy.uses_quorum_reads
-        self._verifier: LeaseVerifier[tuple[_Attempt, Reply]] | None = None
+        self._verifier: LeaseVerifier[tuple[Attempt, Reply]] | None = None
         self._callback: Callable[[Outcome], None] | None = None  # Set while the read runs.
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
@@ -125,14 +129,35 @@ class Fanout(Generic[Request, Reply]):
     async def run(self) -> list[Interval]:
         return await run_read(self.start)
 
-    def classify_unanswered(self) -> tuple[list[Interval], list[Interval]]:
-        """Return the intervals whose last result is an `overloaded` refusal, and the others."""
-        refused = [key for key, each in self._subrequests.items() if each.refusal_count]
-        return refused, [key for key, each in self._subrequests.items() if not each.refusal_count]
+    def classify_unanswered(self, late_time: float | None) -> tuple[list[Interval], list[Interval]]:
+        """Return the intervals whose last result is an `overloaded` refusal, and the failed ones.
 
-    @property
-    def has_outage(self) -> bool:
-        return self._failover is not None and self._failover.is_outage
+        Silence is no failure if the call began after `late_time`, by default half of the timeout.
+        """
+        if late_time is None:
+            late_time = (self._start_time + self._deadline) / 2
+        is_outage = self._failover is not None and self._failover.is_outage
+        refused, failed = [], []
+        for interval, subrequest in self._subrequests.items():
+            if subrequest.refusal_count:
+                refused.append(interval)
+            elif is_outage or subrequest.start_time < late_time:
+                failed.append(interval)
+        return refused, failed
+
+    def count_open_ranges(self) -> int:
+        return len(self._subrequests)
+
+    def end_round(self) -> None:
+        """Let the next round start without the replies that are still due."""
+        for subrequest in self._subrequests.values():
+            subrequest.stall_time = -math.inf
+
+    def resume_plan(self) -> None:
+        """Ask the plan for a batch again, because it has withheld one."""
+        if self._callback is not None:
+            now = self._context.runtime.get_time()
+            self._arm_timer(now, now)
 
     def close(self) -> None:
         if self._callback is None:
@@ -144,6 +169,9 @@ class Fanout(Generic[Request, Reply]):
             self._verifier.close()
         if self._failover is not None:
             self._failover.close()
+        if (on_close := self.on_close) is not None:
+            self.on_close = None
+            on_close()
 
     def _finish_read(self, outcome: Outcome) -> None:
         if (callback := self._callback) is not None:
@@ -175,7 +203,7 @@ class Fanout(Generic[Request, Reply]):
         self._start_batch(batch, now)
         if self._verifier is not None and not self._is_quorum_read:
             self._verifier.request_readings()
-        self._arm_timer(now)
+        self._arm_timer(now, self._deadline if self._subrequests else now + self._stall_delay)
 
     def _update_subrequests(self, needed: list[Interval], now: float) -> list[Interval]:
         """Drop those that are not `needed`, and retry the due ones. Return the other intervals."""
@@ -205,12 +233,12 @@ class Fanout(Generic[Request, Reply]):
     def _start_batch(self, batch: Sequence[Interval], now: float) -> None:
         context = self._context
         has_reports = bool(context.admission.monitor.reports)
-        if has_reports and self._on_refusal is None:
+        if has_reports and self.on_refusal is None:
             self._ensure_failover().admit_batch(batch, now)
         round_number, stall_time = self.round_count + 1, now + self._stall_delay
         for interval in batch:
             subrequest = self._subrequests[interval] = Subrequest(
-                interval, round_number, stall_time
+                interval, round_number, now, stall_time
             )
             route = None if has_reports else context.range_map.find_route(interval.start)
             if (
@@ -232,14 +260,14 @@ class Fanout(Generic[Request, Reply]):
     def _start_attempt(self, subrequest: Subrequest, now: float, is_first: bool = False) -> None:
         failover = self._ensure_failover()
         try:
-            if is_first and self._on_refusal is not None:
+            if is_first and self.on_refusal is not None:
                 failover.admit_batch([subrequest.interval], now)
             choice = failover.choose_replica(subrequest, now)
         except OverloadedError as error:
-            if self._on_refusal is None:
+            if self.on_refusal is None:
                 raise
             del self._subrequests[subrequest.interval]
-            self._on_refusal(subrequest.interval, error)
+            self.on_refusal(subrequest.interval, error)
             return
         if choice:
             record, peer = choice
@@ -255,7 +283,7 @@ class Fanout(Generic[Request, Reply]):
         for subrequest in self._subrequests.values():
             if not subrequest.pending_names:
                 subrequest.retry_time, subrequest.call_count = now, 0
-        self._arm_timer(now)
+        self._arm_timer(now, self._deadline)
 
     def _send_call(
         self, subrequest: Subrequest, record: RangeRecord, peer: PeerInfo, now: float
@@ -271,18 +299,20 @@ class Fanout(Generic[Request, Reply]):
         elif record.lease_mode is LeaseMode.THREE_CLOCK:
             expected_at = now + self._hedge_delay.seconds - self._hedge_delay.margin
             self._ensure_verifier().expect_reading(peer, record.members, expected_at)
-        if isinstance(request, ClientSelectRequest):
-            request.client_id = self._client_id
+        interval, round_number = subrequest.interval, subrequest.round_number
+        attempt = Attempt(subrequest, interval, round_number, peer, record, now)
+        if self.attempts is not None:
+            self.attempts.append(attempt)
         self._context.endpoint.start_call(
             peer,
             self._plan.method,
             request,
             max(timeout, MIN_CALL_TIMEOUT),
             self._handle_result,
-            _Attempt(subrequest, peer, record, now),
+            attempt,
         )
 
-    def _ensure_verifier(self) -> LeaseVerifier[tuple[_Attempt, Reply]]:
+    def _ensure_verifier(self) -> LeaseVerifier[tuple[Attempt, Reply]]:
         if self._verifier is None:
             self._verifier = LeaseVerifier(
                 self._context.clock_sources,
@@ -292,15 +322,17 @@ class Fanout(Generic[Request, Reply]):
             )
         return self._verifier
 
-    def _handle_result(self, attempt: _Attempt, result: Reply | Redirect | TopicringError) -> None:
+    def _handle_result(self, attempt: Attempt, result: Reply | Redirect | TopicringError) -> None:
         context = self._context
         now = context.runtime.get_time()
+        attempt.duration = now - attempt.send_time
         if isinstance(result, (TopicringError, Redirect)):
+            attempt.failure = "redirect" if isinstance(result, Redirect) else result.code
             if not isinstance(result, OverloadedError):
                 context.breakers.record_failure(attempt.record)
         else:
             # Calls that lost to a hedge count too, or the median would miss the slow ones.
-            self._hedge_delay.record_call(now - attempt.send_time)
+            self._hedge_delay.record_call(attempt.duration)
             context.retry_budget.record_reply()
             context.breakers.isolated_revision = None
             if context.breakers.entries:
@@ -311,12 +343,12 @@ class Fanout(Generic[Request, Reply]):
                 return
         self._use_result(attempt, result, now)
 
-    def _handle_validity(self, leased: tuple[_Attempt, Reply], is_valid: bool) -> None:
+    def _handle_validity(self, leased: tuple[Attempt, Reply], is_valid: bool) -> None:
         attempt, reply = leased
         self._use_result(attempt, reply if is_valid else None, self._context.runtime.get_time())
 
     def _use_result(
-        self, attempt: _Attempt, result: Reply | Redirect | TopicringError | None, now: float
+        self, attempt: Attempt, result: Reply | Redirect | TopicringError | None, now: float
     ) -> None:
         """`result` is None in place of a leased reply that could not be verified."""
         subrequest = attempt.subrequest
@@ -332,7 +364,7 @@ class Fanout(Generic[Request, Reply]):
             self._finish_read(error)
 
     def _apply_result(
-        self, attempt: _Attempt, result: Reply | Redirect | TopicringError | None, now: float
+        self, attempt: Attempt, result: Reply | Redirect | TopicringError | None, now: float
     ) -> bool:
         """Return whether the plan should advance now."""
         subrequest = attempt.subrequest
@@ -354,9 +386,9 @@ class Fanout(Generic[Request, Reply]):
                 return self._is_round_over(now)
         return True
 
-    def _arm_timer(self, now: float) -> None:
+    def _arm_timer(self, now: float, latest_time: float) -> None:
         """A timer that is due early stays armed, so a query without delays arms only one."""
-        wake_time = self._deadline
+        wake_time = min(latest_time, self._deadline)
         for subrequest in self._subrequests.values():
             if subrequest.retry_time < wake_time:
                 wake_time = subrequest.retry_time

@@ -1,24 +1,26 @@
-"""The exact top-k search: the home range gives a radius, then every range within it is asked.
+"""The planner of an exact top-k search: the home range gives a radius, within which all are asked.
 
-With a prediction, the ranges that are probably needed are asked together with the home range.
+Every query has one `SearchPlan`, alone or in a batch. With a prediction, the ranges that are
+probably needed are asked together with the home range.
 """
 
 import math
 from collections.abc import Callable, Sequence
+from typing import Any
 
 import msgspec
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import Coverage
-from topicring.coordinator.fanout import Fanout, Outcome
-from topicring.curve.interval import Interval
+from topicring.coordinator.fanout import Attempt, Fanout, Outcome
+from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
-from topicring.model.errors import UnavailableError
+from topicring.model.errors import OverloadedError, TopicringError, UnavailableError
+from topicring.model.query import ClientQuery
 from topicring.model.ring import RangeRecord
+from topicring.protocol.method import Method
 from topicring.protocol.replica_messages import SEARCH, RawHit, SearchReply, SearchRequest
 
-# Until there are k hits, each round asks this many times as many ranges as the last.
-WIDENING_FACTOR = 4
 MAX_BATCH_SIZE = 1024
 # Calls for more hits than this take longer, so they have a median of their own.
 MAX_SMALL_K = 100
@@ -27,96 +29,80 @@ MAX_SMALL_K = 100
 MAX_SPECULATIVE_FACTOR = 1.25
 
 
-class QueryAnswer(msgspec.Struct, frozen=True, gc=False):
+class QueryAnswer(msgspec.Struct, gc=False):
     hits: list[RawHit]  # Ascending, and exact for the keys outside `missing`.
     missing: list[Interval]  # In key order; empty unless the answer is partial.
     peers_contacted: int
-    ranges_searched: int
     rounds: int
     searched: list[Interval]  # In the order of the replies.
+    attempts: Sequence[Attempt] = ()  # Only if the query `is_explained`.
+    has_failed_range: bool = False  # `max_ranges` alone does not account for `missing`.
 
 
-def start_search(
-    context: CoordinatorContext,
-    vector: bytes,
-    k: int,
-    timeout: float,
-    callback: Callable[[QueryAnswer | Exception], None],
-) -> Fanout[SearchRequest, SearchReply]:
-    """Like `Coordinator.query`, without a task or a future. See `Fanout.start` for `callback`."""
-    coverage, predicted_radius = Coverage(vector), math.inf
-    context.landmarks.request_check(context.runtime.get_time())
-    if context.landmarks.is_predicting:
-        estimate = context.landmarks.estimate_radius(
-            vector, coverage.find_home(context.get_partition())
-        )
-        predicted_radius = context.radius_predictor.predict_radius(k, estimate)
-    if predicted_radius < math.inf:
-        plan: SearchPlan = SpeculativeSearchPlan(context, coverage, k, predicted_radius)
-    else:
-        plan = SearchPlan(context, coverage, k)
-    is_small = k <= MAX_SMALL_K
-    hedge_delay = context.search_hedge_delay if is_small else context.large_search_hedge_delay
-    if not hedge_delay.durations and context.landmarks.round_trip:
-        hedge_delay.record_call(context.landmarks.round_trip)  # Or every first call is hedged.
-    fanout = Fanout(context, plan, hedge_delay, timeout)
-
-    def finish_search(outcome: Outcome) -> None:
-        if isinstance(outcome, Exception):
-            return callback(outcome)
-        missing = []
-        if outcome:
-            missing = list(IntervalSet(plan.find_uncovered()))
-            if not plan.searched:
-                message = f"ranges {missing} are unreachable: {fanout.last_failure}"
-                return callback(UnavailableError(message))
-        elif predicted_radius < math.inf:
-            context.radius_predictor.record_radius(k, predicted_radius, plan.radius)
-        counts = len(fanout.contacted_names), len(plan.searched), fanout.round_count
-        return callback(QueryAnswer(plan.hits, missing, *counts, plan.searched))
-
-    fanout.start(finish_search)
-    return fanout
+AnswerCallback = Callable[[QueryAnswer | Exception], None]
 
 
-class SearchPlan:
-    """The `ReadPlan` of a query. Hits are never retracted, so the radius only shrinks."""
+def create_plan(context: CoordinatorContext, query: ClientQuery) -> "SearchPlan":
+    """Return the plan of a query that every row qualifies for."""
+    landmarks = context.landmarks
+    landmarks.request_check(context.runtime.get_time())
+    if landmarks.is_predicting and query.radius == math.inf:
+        plan = SpeculativeSearchPlan(context, query)
+        estimate = landmarks.estimate_radius(query.vector, plan.find_home(context.get_partition()))
+        plan.set_prediction(context.radius_predictor.predict_radius(query.k, estimate))
+        return plan
+    return SearchPlan(context, query)
 
-    method = SEARCH
 
-    def __init__(self, context: CoordinatorContext, coverage: Coverage, k: int) -> None:
+class SearchPlan(Coverage):
+    """The `ReadPlan` of a query. Hits are only displaced by nearer ones, so the radius shrinks."""
+
+    method: Method[Any, Any] = SEARCH
+    # Until there are k hits, each round asks this many times as many ranges as the last.
+    widening_factor = 4
+    was_withheld = False  # A round has waited for a slot: see `filtered_search.py`.
+
+    def __init__(self, context: CoordinatorContext, query: ClientQuery) -> None:
+        super().__init__(query.vector)
+        self.query = query
         self.hits: list[RawHit] = []
-        self.radius = math.inf
+        self.radius = query.radius
         self._context = context
-        self._vector = coverage.vector
-        self._k = k
-        self._coverage = coverage
-        self.searched = self._coverage.answers
         self._batch_size = 1
 
-    def find_uncovered(self) -> list[Interval]:
-        return self._coverage.find_uncovered(self._context.get_partition(), self.radius)
+    def start(self, timeout: float, callback: AnswerCallback) -> Fanout[Any, Any]:
+        """Run this plan alone, without a task or a future. See `Fanout.start` for `callback`."""
+        fanout = self._create_fanout(timeout)
+        if self.query.is_explained:
+            fanout.attempts = []
+
+        def finish_search(outcome: Outcome) -> None:
+            if isinstance(outcome, Exception):
+                callback(outcome)
+            else:
+                callback(self._conclude_search(fanout, outcome))
+
+        return fanout.start(finish_search)
 
     def find_needed(self) -> list[Interval]:
-        # Without a radius every range is uncovered; the earlier batches and the next one suffice.
-        limit = 2 * self._batch_size if self.radius == math.inf else None
-        return self._coverage.find_uncovered(self._context.get_partition(), self.radius, limit)
+        # Without k hits, most ranges may be uncovered. The earlier batches and the next suffice.
+        limit = None if len(self.hits) == self.query.k else 2 * self._batch_size
+        partition = self._context.get_partition()
+        return self.find_uncovered(partition, self.radius, limit, self.query.max_ranges)
 
     def select_batch(self, unasked: list[Interval], is_round_over: bool) -> Sequence[Interval]:
-        if self.radius < math.inf:
+        if len(self.hits) == self.query.k:
             return unasked
         if not (is_round_over and unasked):
             return ()
         batch = unasked[: self._batch_size]
-        self._batch_size = min(WIDENING_FACTOR * self._batch_size, MAX_BATCH_SIZE)
+        self._batch_size = min(self.widening_factor * self._batch_size, MAX_BATCH_SIZE)
         return batch
 
-    def build_request(
-        self, interval: Interval, record: RangeRecord, timeout: float
-    ) -> SearchRequest:
+    def build_request(self, interval: Interval, record: RangeRecord, timeout: float) -> Any:
         return SearchRequest(
-            self._vector,
-            self._k,
+            self.vector,
+            self.query.k,
             self.radius,
             interval.start,
             interval.end,
@@ -125,22 +111,86 @@ class SearchPlan:
             timeout,
         )
 
-    def accept_reply(self, interval: Interval, reply: SearchReply) -> None:
+    def accept_reply(self, interval: Interval, reply: Any) -> None:
         if reply.interval is not None and not interval.covers(reply.interval):
             raise ValueError(f"the reply for {reply.interval} exceeds the requested {interval}")
         if reply.records:
             self._context.gossip.merge_records(reply.records)
         self._merge_reply(interval, reply)
 
-    def _merge_reply(self, interval: Interval, reply: SearchReply) -> None:
-        self.searched.append(reply.interval or interval)
+    def merge_hits(self, hits: list[RawHit]) -> None:
+        """Only unanswered keys are requested, so no key arrives twice, even during a handoff."""
+        hits += self.hits
+        hits.sort()
+        self.hits, k = hits, self.query.k
+        if len(hits) >= k:
+            del hits[k:]
+            self.radius = hits[-1][0]
+
+    def find_error(self, busy: IntervalSet, last_failure: str) -> TopicringError | None:
+        """Return why an unfinished search has no answer, or None if it has a partial one."""
+        unfinished = self._find_missing(self.query.max_ranges)
+        if any(busy.find_gaps(interval) != [interval] for interval in unfinished):
+            return OverloadedError(
+                "the ranges did not finish this query in time; raise timeout_ms, or send fewer or "
+                "cheaper queries"
+            )
+        if unfinished and not self.answers:
+            return UnavailableError(f"ranges {unfinished} are unreachable: {last_failure}")
+        return None
+
+    def build_answer(
+        self, is_finished: bool, peer_count: int, round_count: int, attempts: Sequence[Attempt]
+    ) -> QueryAnswer:
+        """`is_finished` means that `find_needed` has returned nothing."""
+        missing = [] if is_finished and self.query.max_ranges is None else self._find_missing()
+        has_failed_range = not is_finished and bool(missing)
+        return QueryAnswer(
+            self.hits, missing, peer_count, round_count, self.answers, attempts, has_failed_range
+        )
+
+    def _create_fanout(self, timeout: float) -> Fanout[Any, Any]:
+        context = self._context
+        is_small = self.query.k <= MAX_SMALL_K
+        delay = context.search_hedge_delay if is_small else context.large_search_hedge_delay
+        if not delay.durations and context.landmarks.round_trip:
+            delay.record_call(context.landmarks.round_trip)  # Or every first call is hedged.
+        return Fanout(context, self, delay, timeout)
+
+    def _conclude_search(
+        self, fanout: Fanout[Any, Any], unanswered: list[Interval]
+    ) -> QueryAnswer | TopicringError:
+        if unanswered:
+            busy = find_busy_intervals([fanout], [KEY_SPACE] * self.was_withheld)
+            if error := self.find_error(busy, fanout.last_failure):
+                return error
+        peer_count, attempts = len(fanout.contacted_names), fanout.attempts or ()
+        return self.build_answer(not unanswered, peer_count, fanout.round_count, attempts)
+
+    def _find_missing(self, max_ranges: int | None = None) -> list[Interval]:
+        partition = self._context.get_partition()
+        return list(IntervalSet(self.find_uncovered(partition, self.radius, None, max_ranges)))
+
+    def _merge_reply(self, interval: Interval, reply: Any) -> None:
+        self.answers.append(reply.interval or interval)
         if reply.hits:
-            # Only unanswered keys are requested, so no key arrives twice, even during a handoff.
-            self.hits += reply.hits
-            self.hits.sort()
-            if len(self.hits) >= self._k:
-                del self.hits[self._k :]
-                self.radius = self.hits[-1][0]
+            self.merge_hits(reply.hits)
+
+
+def find_busy_intervals(
+    fanouts: Sequence[Fanout[Any, Any]], responsive: list[Interval], late_time: float | None = None
+) -> IntervalSet:
+    """Return the keys that are `responsive` or were refused, unless their calls have since failed.
+
+    A call that starts after `late_time`, by default half of the timeout, may just lack the time.
+    """
+    failed = []
+    for fanout in fanouts:
+        refused, unanswered = fanout.classify_unanswered(late_time)
+        responsive = responsive + refused
+        failed += unanswered
+    failed_set = IntervalSet(failed)
+    return IntervalSet([gap for interval in responsive for gap in failed_set.find_gaps(interval)])
 
 
 class SpeculativeSearchPlan(SearchPlan):
@@ -151,24 +201,30 @@ class SpeculativeSearchPlan(SearchPlan):
     leaves their keys unanswered.
     """
 
-    def __init__(
-        self, context: CoordinatorContext, coverage: Coverage, k: int, predicted_radius: float
-    ) -> None:
-        super().__init__(context, coverage, k)
-        self._batch_size = WIDENING_FACTOR
-        self._first_batch, next_bound = coverage.find_nearest(
-            context.get_partition(), predicted_radius
-        )
-        # A radius beyond `next_bound` needs a second round anyway.
-        self._speculative_radius = min(next_bound, MAX_SPECULATIVE_FACTOR * predicted_radius)
-        self._speculative_intervals = set(self._first_batch[1:])
+    def __init__(self, context: CoordinatorContext, query: ClientQuery) -> None:
+        super().__init__(context, query)
+        self._predicted_radius = self._speculative_radius = math.inf
+        self._first_batch: list[Interval] = []
+        self._speculative_intervals: set[Interval] = set()
         self._withheld_replies: dict[Interval, SearchReply] = {}
+
+    def set_prediction(self, radius: float) -> None:
+        """With an infinite `radius`, the plan does not speculate."""
+        if radius == math.inf:
+            return
+        self._predicted_radius, self._batch_size = radius, self.widening_factor
+        nearest, next_bound = self.find_nearest(self._context.get_partition(), radius)
+        self._first_batch = nearest[: self.query.max_ranges]
+        # A radius beyond `next_bound` needs a second round anyway.
+        self._speculative_radius = min(next_bound, MAX_SPECULATIVE_FACTOR * radius)
+        self._speculative_intervals = set(self._first_batch[1:])
 
     def find_needed(self) -> list[Interval]:
         if self._first_batch:
             return self._first_batch
-        if self._speculative_intervals:
-            return self.find_uncovered()  # A shorter list could cancel a pending request.
+        if self._speculative_intervals:  # A shorter list could cancel a pending request.
+            partition = self._context.get_partition()
+            return self.find_uncovered(partition, self.radius, None, self.query.max_ranges)
         return super().find_needed()
 
     def select_batch(self, unasked: list[Interval], is_round_over: bool) -> Sequence[Interval]:
@@ -178,9 +234,7 @@ class SpeculativeSearchPlan(SearchPlan):
             self._withheld_replies.clear()
         return batch
 
-    def build_request(
-        self, interval: Interval, record: RangeRecord, timeout: float
-    ) -> SearchRequest:
+    def build_request(self, interval: Interval, record: RangeRecord, timeout: float) -> Any:
         request = super().build_request(interval, record, timeout)
         if interval in self._speculative_intervals:
             request.radius = min(request.radius, self._speculative_radius)
@@ -198,8 +252,17 @@ class SpeculativeSearchPlan(SearchPlan):
                 super()._merge_reply(*item)
             withheld.clear()
 
+    def _conclude_search(
+        self, fanout: Fanout[Any, Any], unanswered: list[Interval]
+    ) -> QueryAnswer | TopicringError:
+        if self._predicted_radius < math.inf and not unanswered and self.query.max_ranges is None:
+            predictor = self._context.radius_predictor
+            predictor.record_radius(self.query.k, self._predicted_radius, self.radius)
+        return super()._conclude_search(fanout, unanswered)
+
     def _is_speculative_radius_sufficient(self) -> bool:
-        if self.radius <= self._speculative_radius:
+        radius = self._speculative_radius
+        if self.radius <= radius:
             return True
         hit_count = sum(len(reply.hits) for reply in self._withheld_replies.values())
-        return hit_count + sum(hit[0] <= self._speculative_radius for hit in self.hits) >= self._k
+        return hit_count + sum(hit[0] <= radius for hit in self.hits) >= self.query.k

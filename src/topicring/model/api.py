@@ -17,6 +17,7 @@ from topicring.model.manifest import Manifest
 
 DEFAULT_K = 20
 MAX_K = 1_000
+MAX_RANGES = 1_000_000
 MAX_BATCH_SIZE = 10_000
 MAX_BATCH_QUERIES = 1_000
 MAX_BATCH_HITS = 100_000  # The sum of k.
@@ -92,9 +93,11 @@ class QueryRequest(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=Fa
     max_distance: Annotated[float, Meta(ge=0)] | None = None
     after: Position | None = None
     text: str | None = None
+    max_ranges: Annotated[int, Meta(ge=1, le=MAX_RANGES)] | None = None
 
     def has_options(self) -> bool:
-        return bool(self.filter or self.distinct or self.after) or self.max_distance is not None
+        has_limit = self.max_distance is not None or self.max_ranges is not None
+        return has_limit or bool(self.filter or self.distinct or self.after)
 
 
 class BatchQueryRequest(Struct, forbid_unknown_fields=True):
@@ -157,13 +160,27 @@ class Hit(Struct, frozen=True):
     distance: float
 
 
+class QueryCall(Struct, frozen=True, gc=False):
+    """One call to a replica. `milliseconds` is null if the query ended before its result.
+
+    `error` is the code of its error, or `redirect` if the peer does not hold the range.
+    """
+
+    peer: str
+    range: KeyRange
+    round: int
+    milliseconds: float | None
+    error: str | None
+
+
 class QueryStats(Struct, frozen=True, omit_defaults=True, gc=False):
-    """`searched_ranges` is present only if the query had `explain`."""
+    """`searched_ranges` and `calls` are present only if the query had `explain`."""
 
     peers_contacted: int
     ranges_searched: int
     rounds: int
     searched_ranges: list[KeyRange] | None = None
+    calls: list[QueryCall] | None = None
 
 
 class QueryResponse(Struct, frozen=True, omit_defaults=True):

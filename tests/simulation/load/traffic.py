@@ -15,6 +15,7 @@ from tests.support.simulation.client import serve_request
 from tests.support.simulation.loop import ProcessKilledError
 from topicring.bench.workload import generate_vectors
 from topicring.model.errors import TopicringError
+from topicring.model.query import ClientQuery
 from topicring.model.request_id import generate_request_id
 from topicring.protocol.replica_messages import RowOutcome
 
@@ -86,11 +87,12 @@ class Traffic:
                     spawn(self._send_write("delete", 1, [keys.popleft()], PUBLISHER))
 
     async def _send_query(self, vector):
+        query = ClientQuery(bytes(vector), _RESULT_COUNT)
         node = self._choose_node()
         sample = Sample(self._scheduler.now, node.host.region)
         self.queries.append(sample)
         answer = await self._call_peer(
-            node, lambda coordinator: coordinator.query(vector, _RESULT_COUNT, QUERY_TIMEOUT)
+            node, lambda coordinator: coordinator.query(query, QUERY_TIMEOUT)
         )
         sample.latency = self._scheduler.now - sample.start_time
         if isinstance(answer, Exception):

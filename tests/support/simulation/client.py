@@ -17,7 +17,7 @@ from topicring.model.api import DEFAULT_K, DEFAULT_READ_TIMEOUT, DEFAULT_WRITE_T
 from topicring.model.batch import build_batch
 from topicring.model.filters import compile_filter
 from topicring.model.keys import split_keys
-from topicring.model.query import Query
+from topicring.model.query import ClientQuery
 from topicring.model.request_id import add_request_scope, generate_request_id
 from topicring.protocol.replica_messages import RowOutcome
 
@@ -205,9 +205,9 @@ class CheckedClient:
 
     async def query(self, vector, k, timeout=READ_TIMEOUT, node=None):
         """Return whether the answer was complete."""
-        tick = self.history.take_tick()
+        tick, query = self.history.take_tick(), ClientQuery(bytes(vector), k)
         answer = await self._call_coordinator(
-            f"query {k=}", tick, node, lambda target: target.query(vector, k, timeout)
+            f"query {k=}", tick, node, lambda target: target.query(query, timeout)
         )
         if isinstance(answer, Exception):
             self._exchange.counters["queries.failed"] += 1
@@ -219,12 +219,14 @@ class CheckedClient:
     async def query_many(self, queries, timeout=READ_TIMEOUT, node=None):
         """Each query is (vector, k, options). Return its answer, or None after an error."""
         tick, compiled = self.history.take_tick(), [_compile_query(*query) for query in queries]
-        results = await self._call_coordinator(
-            f"queries {[query[1:] for query in queries]}",
-            tick,
-            node,
-            lambda target: target.query_many(compiled, timeout),
-        )
+
+        async def send_queries(target):
+            if len(compiled) == 1:
+                return [await target.query(compiled[0], timeout)]
+            return await target.query_many(compiled, timeout)
+
+        label = f"queries {[query[1:] for query in queries]}"
+        results = await self._call_coordinator(label, tick, node, send_queries)
         if isinstance(results, Exception):
             results = [results] * len(queries)
         for (vector, k, options), result in zip(queries, results, strict=True):
@@ -358,7 +360,7 @@ def serve_request(node, send, body_bytes=None):
 def _compile_query(vector, k, options):
     radius, clauses = options.get("max_distance", math.inf), options.get("filter", {})
     is_distinct, after = "distinct" in options, options.get("after")
-    return Query(vector.tobytes(), k, radius, is_distinct, after, compile_filter(clauses))
+    return ClientQuery(vector.tobytes(), k, radius, is_distinct, after, compile_filter(clauses))
 
 
 def _convert_conflict(result):

@@ -7,11 +7,11 @@ from tests.support.fake_coordinator import REFUSED, SILENT, FakeExchange, run_in
 from tests.unit.coordinator.test_shedding import report_level
 from topicring.coordinator.admission import MAX_COST, estimate_read
 from topicring.model.errors import OverloadedError, UnavailableError
-from topicring.model.query import Query
+from topicring.model.query import ClientQuery
 from topicring.protocol.replica_messages import SelectReply
 from topicring.runtime.overload import LEVEL_COUNT
 
-QUERY = Query(bytes(16), 1)
+QUERY = ClientQuery(bytes(16), 1)
 NO_HITS = b"\x90"
 
 
@@ -72,7 +72,7 @@ async def test_overloaded_range_fails_only_the_queries_that_need_it(is_reported)
         await report_level(exchange, exchange.get_names(3), LEVEL_COUNT - 1)
     else:
         exchange.fail_group(3, OverloadedError("busy"))
-    queries = [Query(exchange.get_vector(group_id).tobytes(), 1) for group_id in (1, 3, 6)]
+    queries = [ClientQuery(exchange.get_vector(group_id).tobytes(), 1) for group_id in (1, 3, 6)]
     first, refused, last = await exchange.coordinator.query_many(queries, 2.0)
     assert isinstance(refused, OverloadedError)
     assert first.missing == last.missing == []

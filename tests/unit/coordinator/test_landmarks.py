@@ -52,7 +52,7 @@ async def test_landmarks_are_fetched_after_a_change_or_for_a_query_after_their_m
     callback_count = scheduler.callback_count
     assert await list_fetched_groups(exchange, MAX_AGE) == []
     assert scheduler.callback_count - callback_count == 2  # Those of the sleep itself.
-    await exchange.coordinator.query(exchange.get_vector(0), 1, 2.0)
+    await exchange.query(exchange.get_vector(0), 1, 2.0)
     assert await list_fetched_groups(exchange) == [0, 1, 2]
     await exchange.coordinator.close()
 
@@ -65,7 +65,7 @@ async def test_only_a_peer_with_queries_fetches_during_a_bulk_load(has_queries):
         for group_id in range(4):
             publish_record(exchange, group_id, load=RangeLoad(1000 * step))
         if has_queries:
-            await exchange.coordinator.query(exchange.get_vector(0), 1, 2.0)
+            await exchange.query(exchange.get_vector(0), 1, 2.0)
         fetch_count += len(await list_fetched_groups(exchange, 2))
     assert bool(fetch_count) == has_queries
     assert has_queries or await list_fetched_groups(exchange) == [0, 1, 2, 3]

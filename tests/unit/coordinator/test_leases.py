@@ -61,7 +61,8 @@ class LeasedExchange(FakeExchange):
 
     async def run_query(self, read_policy=None):
         vector = self.get_vector(0)
-        answer = await self.create_coordinator(read_policy).query(vector, 5, 5.0)
+        self.coordinator = self.create_coordinator(read_policy)
+        answer = await self.query(vector, 5, 5.0)
         assert answer.hits == self.compute_hits(vector, 5) and not answer.missing
         return answer
 
@@ -153,10 +154,11 @@ async def test_clock_sources_replace_withheld_readings():
 async def test_failed_clock_source_is_replaced_soon_and_not_asked_again(fault):
     exchange = LeasedExchange(range_count=1, clock_source_count=8)
     coordinator, vector = exchange.create_coordinator(), exchange.get_vector(0)
+    exchange.coordinator = coordinator
     [first, *_] = coordinator.clock_sources.get_clock_sources(asyncio.get_running_loop().time())
     exchange.endpoint.faults[first.name] = fault
     for _ in range(3):
-        await coordinator.query(vector, 5, 5.0)
+        await exchange.query(vector, 5, 5.0)
     assert exchange.get_clock_source_names().count(first.name) == 1
     assert exchange.get_quorum_flags() == [False] * 3 and get_elapsed_time() < 0.05
 

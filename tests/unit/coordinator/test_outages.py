@@ -29,7 +29,7 @@ async def run_queries(exchange, count, interval=0.0, k=ROW_COUNT):
     """Return the answers and errors of overlapping queries whose home range is that of group 3."""
     tasks = []
     for _ in range(count):
-        query = exchange.coordinator.query(exchange.get_vector(3), k, 2.0)
+        query = exchange.query(exchange.get_vector(3), k, 2.0)
         tasks.append(asyncio.gather(query, return_exceptions=True))
         await asyncio.sleep(interval)
     return [result for [result] in await asyncio.gather(*tasks)]
@@ -119,7 +119,7 @@ async def test_failures_count_across_queries_with_short_timeouts(fault):
         if index == 15:
             exchange.endpoint.calls.clear()
         with pytest.raises(UnavailableError):
-            await exchange.coordinator.query(exchange.get_vector(0), 1, 0.1)
+            await exchange.query(exchange.get_vector(0), 1, 0.1)
     assert len(exchange.endpoint.calls) <= 13.5 / PROBE_INTERVAL + 1
 
 
@@ -168,7 +168,7 @@ async def test_peer_that_reaches_no_range_makes_few_calls_and_is_unavailable_unt
     exchange.endpoint.calls.clear()
     for group_id in ALL_GROUP_IDS:
         with pytest.raises(UnavailableError):
-            await exchange.coordinator.query(exchange.get_vector(group_id), 1, 2.0)
+            await exchange.query(exchange.get_vector(group_id), 1, 2.0)
     assert len(exchange.endpoint.calls) <= 3 * RANGE_COUNT
     admission = exchange.coordinator.admission
     await run_reads(admission)

@@ -77,7 +77,7 @@ async def test_ties_at_the_speculative_radius_are_ordered_by_key(monkeypatch, pr
 async def test_partial_answer_is_exact_for_the_other_keys(monkeypatch, predicted_radius, fault):
     exchange = build_exchange(monkeypatch, predicted_radius)
     exchange.fail_group(3, fault)
-    answer = await exchange.coordinator.query(exchange.get_vector(3), 20, 2.0)
+    answer = await exchange.query(exchange.get_vector(3), 20, 2.0)
     assert answer.missing == [exchange.get_interval(3)]
     assert answer.hits == exchange.compute_hits(exchange.get_vector(3), 20, answer.missing)
 

@@ -26,7 +26,7 @@ BUSY = OverloadedError("busy")
 
 
 async def check_query(exchange, vector, k=20, timeout=2.0):
-    answer = await exchange.coordinator.query(vector, k, timeout)
+    answer = await exchange.query(vector, k, timeout)
     assert answer.missing == []
     assert answer.hits == exchange.compute_hits(vector, k)
     return answer
@@ -42,7 +42,7 @@ async def test_answers_are_exact_in_two_rounds(dimensions, metric):
         exchange.endpoint.calls.clear()
         answer = await check_query(exchange, vector)
         assert 1 <= answer.rounds <= 2
-        assert answer.peers_contacted == answer.ranges_searched == len(exchange.endpoint.calls)
+        assert answer.peers_contacted == len(answer.searched) == len(exchange.endpoint.calls)
         assert all(call.request.radius < np.inf for call in exchange.endpoint.calls[1:])
 
 
@@ -68,9 +68,9 @@ async def test_search_widens_in_growing_batches():
     exchange = FakeExchange(64, row_count=320, dimensions=2)
     answer = await check_query(exchange, exchange.get_vector(30), k=10)
     assert sum(call.request.radius == np.inf for call in exchange.endpoint.calls) == 1 + 4
-    assert answer.ranges_searched < 20
+    assert len(answer.searched) < 20
     answer = await check_query(exchange, exchange.get_vector(30), k=1000)
-    assert (len(answer.hits), answer.ranges_searched, answer.rounds) == (320, 64, 4)
+    assert (len(answer.hits), len(answer.searched), answer.rounds) == (320, 64, 4)
 
 
 @pytest.mark.parametrize("fault", [*FAULTS, BUSY, SearchReply(KEY_SPACE, [])])
@@ -96,7 +96,7 @@ async def test_range_whose_members_all_refuse_is_overloaded_rather_than_missing(
     exchange = FakeExchange()
     exchange.fail_group(3, BUSY)
     with pytest.raises(OverloadedError):
-        await exchange.coordinator.query(exchange.get_vector(3), 20, 2.0)
+        await exchange.query(exchange.get_vector(3), 20, 2.0)
     assert len(exchange.endpoint.calls) == 5
 
 
@@ -107,7 +107,7 @@ async def test_failed_home_range_gives_a_partial_answer(fault, timeout):
     exchange = FakeExchange()
     exchange.fail_group(3, fault)
     vector = exchange.get_vector(3)
-    answer = await exchange.coordinator.query(vector, 20, timeout)
+    answer = await exchange.query(vector, 20, timeout)
     assert answer.missing == [exchange.get_interval(3)]
     assert answer.hits == exchange.compute_hits(vector, 20, answer.missing)
     assert get_elapsed_time() == pytest.approx(timeout, abs=0.002)
@@ -120,7 +120,7 @@ async def test_query_that_reaches_no_range_is_unavailable():
     exchange.fail_group(0, REFUSED)
     exchange.fail_group(1, SILENT)
     with pytest.raises(UnavailableError, match=r"\[0, end\).*connection refused"):
-        await exchange.coordinator.query(exchange.get_vector(0), 20, 2.0)
+        await exchange.query(exchange.get_vector(0), 20, 2.0)
 
 
 @run_in_virtual_time
@@ -147,7 +147,7 @@ async def test_only_the_unanswered_part_of_a_range_is_missing():
     exchange.gossip.can_refresh = False
     exchange.move_boundary(3, 350)
     exchange.fail_group(4, REFUSED)
-    answer = await exchange.coordinator.query(exchange.get_vector(3), 800, 2.0)
+    answer = await exchange.query(exchange.get_vector(3), 800, 2.0)
     assert (answer.missing, len(answer.hits)) == ([exchange.get_interval(4)], 650)
 
 
@@ -166,7 +166,7 @@ async def test_gap_in_the_map_is_missing_until_a_refresh_fills_it():
     exchange = FakeExchange()
     exchange.remove_route(3)
     exchange.gossip.can_refresh = False
-    answer = await exchange.coordinator.query(exchange.get_vector(3), 20, 2.0)
+    answer = await exchange.query(exchange.get_vector(3), 20, 2.0)
     assert answer.missing == [exchange.get_interval(3)]
     exchange.gossip.can_refresh = True
     await check_query(exchange, exchange.get_vector(3))
@@ -235,7 +235,7 @@ async def test_cancelled_query_sends_no_more_calls():
     exchange = FakeExchange()
     exchange.fail_group(3, SILENT)
     with pytest.raises(TimeoutError):
-        await asyncio.wait_for(exchange.coordinator.query(exchange.get_vector(3), 20, 2.0), 0.001)
+        await asyncio.wait_for(exchange.query(exchange.get_vector(3), 20, 2.0), 0.001)
     await asyncio.sleep(5)
     assert len(exchange.endpoint.calls) == 1
 
@@ -256,7 +256,7 @@ async def test_answers_are_exact_outside_missing_ranges_under_random_faults(seed
             rng.uniform(0, 0.3), exchange.move_boundary, group_id, row
         )
     vectors, k = exchange.rng.random((3, 4), np.float32), rng.choice([1, 20, 100, 1000])
-    answers = await asyncio.gather(*(exchange.coordinator.query(v, k, 10.0) for v in vectors))
+    answers = await asyncio.gather(*(exchange.query(v, k, 10.0) for v in vectors))
     failed_rows = {
         row
         for group in failed_group_ids
@@ -272,7 +272,7 @@ async def test_first_query_after_an_isolation_is_exact():
     exchange = FakeExchange(16)
     exchange.endpoint.faults = dict.fromkeys(exchange.get_names(*range(16)), REFUSED)
     with pytest.raises(UnavailableError):
-        await exchange.coordinator.query(exchange.get_vector(3), 20, 2.0)
+        await exchange.query(exchange.get_vector(3), 20, 2.0)
     exchange.endpoint.faults.clear()
     await check_query(exchange, exchange.get_vector(3), k=500)
 
@@ -282,5 +282,5 @@ async def test_dead_ranges_cause_a_bounded_number_of_refreshes():
     exchange = FakeExchange(16)
     exchange.endpoint.faults = dict.fromkeys(exchange.get_names(*range(15)), REFUSED)
     refresh_routes = exchange.gossip.refresh_routes = mock.AsyncMock()
-    await exchange.coordinator.query(exchange.get_vector(3), 20, 4.0)
+    await exchange.query(exchange.get_vector(3), 20, 4.0)
     assert 0 <= refresh_routes.call_count - REFRESH_BURST <= 4 * REFRESHES_PER_SECOND

@@ -35,7 +35,7 @@ async def measure_answered_share(exchange, group_id, k=1):
             contextlib.suppress(OverloadedError),
             hold_request(coordinator.admission),
         ):
-            answers.append(await coordinator.query(vector, k, 2.0))
+            answers.append(await exchange.query(vector, k, 2.0))
 
     await asyncio.gather(*(run_query() for _ in range(QUERY_COUNT)))
     return len(answers) / QUERY_COUNT
@@ -145,7 +145,7 @@ async def test_shedding_entry_peer_sends_no_hedges():
     admission = exchange.coordinator.admission
     await run_reads(admission)
     admission.monitor.shed_level = 1
-    answer = await exchange.coordinator.query(exchange.get_vector(3), 1, 2.0)
+    answer = await exchange.query(exchange.get_vector(3), 1, 2.0)
     assert answer.peers_contacted == 1
 
 
@@ -155,9 +155,9 @@ async def test_local_lag_postpones_a_failover(delay, expected_count, monkeypatch
     monkeypatch.setattr(OverloadMonitor, "loop_lag", 0.05)
     exchange = FakeExchange(range_count=1)
     vector = exchange.get_vector(0)
-    await exchange.coordinator.query(vector, 1, 2.0)
+    await exchange.query(vector, 1, 2.0)
     exchange.endpoint.delays[exchange.endpoint.calls[0].name] = delay
-    assert (await exchange.coordinator.query(vector, 1, 2.0)).peers_contacted == expected_count
+    assert (await exchange.query(vector, 1, 2.0)).peers_contacted == expected_count
 
 
 @run_in_virtual_time
@@ -165,4 +165,4 @@ async def test_local_lag_does_not_widen_a_search(monkeypatch):
     monkeypatch.setattr(OverloadMonitor, "loop_lag", 0.05)
     exchange = FakeExchange()
     exchange.endpoint.delays.default_factory = lambda: 0.6
-    assert (await exchange.coordinator.query(exchange.get_vector(3), 1, 2.0)).peers_contacted == 1
+    assert (await exchange.query(exchange.get_vector(3), 1, 2.0)).peers_contacted == 1

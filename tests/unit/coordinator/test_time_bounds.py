@@ -6,12 +6,14 @@ from msgspec.structs import replace
 from tests.support.fake_coordinator import FakeExchange, run_in_virtual_time
 from topicring.model.errors import InvalidRequestError
 from topicring.model.filters import compile_filter
-from topicring.model.query import Query
+from topicring.model.query import ClientQuery
 from topicring.model.ring import RangeLoad
 from topicring.protocol.replica_messages import SelectReply
 
-TEXT_QUERY = Query(bytes(16), 1, filter=compile_filter({"metadata.at": {"gt": "2024"}}))
-TIME_QUERY = Query(bytes(16), 1, filter=compile_filter({"metadata.at": {"gt": {"time": "2024"}}}))
+TEXT_QUERY = ClientQuery(bytes(16), 1, filter=compile_filter({"metadata.at": {"gt": "2024"}}))
+TIME_QUERY = ClientQuery(
+    bytes(16), 1, filter=compile_filter({"metadata.at": {"gt": {"time": "2024"}}})
+)
 
 
 @pytest.mark.parametrize(("version", "is_live"), [(5, True), (5, False), (6, True)])

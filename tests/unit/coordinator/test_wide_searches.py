@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -15,9 +16,8 @@ from tests.support.fake_coordinator import (
 from topicring.coordinator.admission import estimate_read
 from topicring.coordinator.fair_queue import MAX_WIDE_SEARCHES_PER_FLOW
 from topicring.model.errors import OverloadedError
-from topicring.model.query import Query
+from topicring.model.query import ClientQuery
 from topicring.protocol.replica_messages import SelectReply
-from topicring.runtime.tasks import Signal
 
 RANGE_COUNT = 40
 NARROW_K, WIDE_K = 1, 2
@@ -25,6 +25,8 @@ NARROW_K, WIDE_K = 1, 2
 
 class Client:
     """A query with NARROW_K has a hit in every range, and one with WIDE_K has none."""
+
+    is_batched = False  # A single query is sent as a batch.
 
     def __init__(self, call_duration):
         def select_hits(peer, method, request):
@@ -40,8 +42,14 @@ class Client:
         self.exchange.endpoint.delays = collections.defaultdict(lambda: call_duration)
 
     async def send_batch(self, k_values):
-        queries = [Query(self.exchange.get_vector(0).tobytes(), k) for k in k_values]
-        return await self.exchange.coordinator.query_many(queries, 2.0, self.ticket)
+        vector, coordinator = self.exchange.get_vector(0).tobytes(), self.exchange.coordinator
+        queries = [ClientQuery(vector, k, after=(0.0, b"")) for k in k_values]
+        if self.is_batched or len(queries) > 1:
+            return await coordinator.query_many(queries, 2.0, self.ticket)
+        try:
+            return [await coordinator.query(queries[0], 2.0, self.ticket)]
+        except OverloadedError as error:
+            return [error]
 
     async def send_wide_queries(self, count):
         batches = await asyncio.gather(*(self.send_batch([WIDE_K]) for _ in range(count)))
@@ -49,8 +57,13 @@ class Client:
 
     def occupy_slots(self, duration):
         for _ in range(MAX_WIDE_SEARCHES_PER_FLOW):
-            self.slots.try_acquire_slot(signal := Signal())
-            asyncio.get_running_loop().call_later(duration, self.slots.release_slot, signal)
+            self.slots.try_acquire_slot(callback := Mock())
+            asyncio.get_running_loop().call_later(duration, self.slots.release_slot, callback)
+
+
+@pytest.fixture(autouse=True, params=[False, True], ids=["alone", "batched"])
+def choose_entry_point(request, monkeypatch):
+    monkeypatch.setattr(Client, "is_batched", request.param)
 
 
 @run_in_virtual_time
@@ -107,4 +120,4 @@ async def test_cancelled_searches_release_their_slots():
     client = Client(0.02)
     with pytest.raises(TimeoutError):
         await asyncio.wait_for(client.send_wide_queries(32), 0.03)
-    assert all(client.slots.try_acquire_slot(Signal()) for _ in range(MAX_WIDE_SEARCHES_PER_FLOW))
+    assert all(client.slots.try_acquire_slot(Mock()) for _ in range(MAX_WIDE_SEARCHES_PER_FLOW))

@@ -18,14 +18,9 @@ ROW = '"vector": [1, 2, 3], "source": "s"'
 
 
 @pytest.fixture
-def filters(server, monkeypatch):
-    async def record_filters(queries, *arguments):
-        filters.extend(query.filter for query in queries)
-        return await query_many(queries, *arguments)
-
-    filters, query_many = [], server.coordinator.query_many
-    monkeypatch.setattr(server.coordinator, "query_many", record_filters)
-    return filters
+def filters(server):
+    server.coordinator.filters.clear()
+    return server.coordinator.filters
 
 
 def post_text(server, path, text):

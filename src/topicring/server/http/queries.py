@@ -6,9 +6,11 @@ import math
 from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from topicring.coordinator.admission import BASE_COST, MAX_COST, Demand, estimate_read
 from topicring.coordinator.coordinator import Coordinator
+from topicring.coordinator.fanout import Attempt
 from topicring.coordinator.search import QueryAnswer
 from topicring.model import api
 from topicring.model.api import describe_interval
@@ -18,7 +20,7 @@ from topicring.model.errors import InvalidRequestError, TooLargeError, Topicring
 from topicring.model.filters import MAX_FILTER_BYTES, Filter, compile_filter
 from topicring.model.json_text import parse_exact_number
 from topicring.model.manifest import Manifest
-from topicring.model.query import Query
+from topicring.model.query import ClientQuery
 from topicring.model.vectors import encode_vector
 from topicring.runtime.tasks import cancel_tasks, gather_results
 from topicring.server.http.bodies import Body
@@ -142,6 +144,34 @@ class _FilterCompiler:
         return self._filters[text]
 
 
+def _build_query(request: api.QueryRequest, vector: bytes, clauses: Filter) -> ClientQuery:
+    """Convert a request's options. Every query passes here, alone or in a batch."""
+    after = None
+    if request.after is not None:
+        after = request.after.distance, parse_id(request.after.id, "after.id")
+        if request.distinct:
+            raise InvalidRequestError(
+                "after cannot be combined with distinct, because a later page would repeat "
+                "sources; raise k instead"
+            )
+    return ClientQuery(
+        vector,
+        request.k,
+        math.inf if request.max_distance is None else request.max_distance,
+        request.distinct is not None,
+        after,
+        clauses,
+        max_ranges=request.max_ranges,
+        is_explained=request.explain,
+    )
+
+
+def _describe_attempt(attempt: Attempt) -> api.QueryCall:
+    milliseconds = None if attempt.duration is None else round(1000 * attempt.duration, 3)
+    key_range, number = describe_interval(attempt.interval), attempt.round_number
+    return api.QueryCall(attempt.peer.name, key_range, number, milliseconds, attempt.failure)
+
+
 class QueryHandlers:
     def __init__(
         self,
@@ -180,35 +210,30 @@ class QueryHandlers:
         ]
 
     def _try_start_query(self, call: RoutedRequest, finish_call: CallFinisher) -> bool:
-        request, manifest = decode_body(_QUERY_DECODER, call.body), self._manifest
-        has_other_topic = request.like is not None or request.text is not None
-        if request.vector is None or has_other_topic or request.has_options():
+        """Leave to `_answer_query` only a query that must wait for its vector."""
+        request = decode_body(_QUERY_DECODER, call.body)
+        if request.vector is None or request.like is not None or request.text is not None:
             return False
 
         def finish_query(answer: QueryAnswer | Exception) -> None:
             if isinstance(answer, Exception):
                 finish_call(call, answer)
             else:
-                finish_call(call, Response(self._encode_answer(request, answer, is_plain=True)))
+                finish_call(call, Response(self._encode_answer(request, answer)))
 
-        vector = encode_vector(request.vector, manifest.dimensions, manifest.metric)
-        self._coordinator.start_query(vector, request.k, call.get_timeout(), finish_query)
+        vector = encode_vector(request.vector, self._manifest.dimensions, self._manifest.metric)
+        query = _build_query(
+            request, vector, compile_filter(request.filter) if request.filter else ()
+        )
+        self._coordinator.start_query(query, call.get_timeout(), call.ticket, finish_query)
         return True
 
     async def _answer_query(self, call: RoutedRequest) -> Response:
         """Return the exact k nearest descriptors that qualify."""
         request = decode_body(_QUERY_DECODER, call.body)
-        if not request.has_options():
-            vector = await self._resolve_vector(request, call)
-            answer = await self._coordinator.query(vector, request.k, call.get_timeout())
-            return Response(self._encode_answer(request, answer, is_plain=True))
-        query = await self._build_query(request, call, _FilterCompiler())
-        if isinstance(query, TopicringError):
-            raise query
-        [result] = await self._coordinator.query_many([query], call.get_timeout(), call.ticket)
-        if isinstance(result, TopicringError):
-            raise result
-        return Response(self._encode_answer(request, result, is_plain=False))
+        query = await self._prepare_query(request, call, _FilterCompiler())
+        answer = await self._coordinator.query(query, call.get_timeout(), call.ticket)
+        return Response(self._encode_answer(request, answer))
 
     async def _answer_batch(self, call: RoutedRequest) -> Response:
         """Answer up to 1,000 queries, each on its own terms."""
@@ -222,7 +247,7 @@ class QueryHandlers:
                 parts.append(encode_json(api.ErrorResponse(describe_error(result))))
                 status = 207
                 continue
-            parts.append(self._encode_answer(request, result, is_plain=False))
+            parts.append(self._encode_answer(request, result, is_batched=True))
             if (hit_count := hit_count + len(result.hits) + 10) >= SLICE_HIT_COUNT:
                 hit_count = 0
                 await admission.yield_to_queries()
@@ -234,18 +259,17 @@ class QueryHandlers:
         """Search together the queries whose vectors are known. Those of slow lookups follow."""
         compiler, lookup_timeout = _FilterCompiler(), LOOKUP_WAIT_SHARE * call.get_timeout()
         results: dict[int, QueryAnswer | TopicringError] = {}
-        ready: dict[int, Query] = {}
+        ready: dict[int, ClientQuery] = {}
         lookups: list[asyncio.Task[None]] = []
         searches: list[asyncio.Task[None]] = []
 
         async def prepare_query(index: int) -> None:
-            query = await self._build_query(requests[index], call, compiler)
-            if isinstance(query, Query):
-                ready[index] = query
-            else:
-                results[index] = query
+            try:
+                ready[index] = await self._prepare_query(requests[index], call, compiler)
+            except TopicringError as error:
+                results[index] = error
 
-        async def search_queries(queries: dict[int, Query]) -> None:
+        async def search_queries(queries: dict[int, ClientQuery]) -> None:
             answers = await self._coordinator.query_many(
                 list(queries.values()), call.get_timeout(), call.ticket
             )
@@ -291,24 +315,12 @@ class QueryHandlers:
             )
         return requests
 
-    async def _build_query(
+    async def _prepare_query(
         self, request: api.QueryRequest, call: RoutedRequest, compiler: _FilterCompiler
-    ) -> Query | TopicringError:
-        try:
-            after = None
-            if request.after is not None:
-                after = request.after.distance, parse_id(request.after.id, "after.id")
-            if after and request.distinct:
-                raise InvalidRequestError(
-                    "after cannot be combined with distinct, because a later page would repeat "
-                    "sources; raise k instead"
-                )
-            clauses = compiler.compile_filter(request.filter)
-            radius = math.inf if request.max_distance is None else request.max_distance
-            vector = await self._resolve_vector(request, call)
-        except TopicringError as error:
-            return error
-        return Query(vector, request.k, radius, request.distinct is not None, after, clauses)
+    ) -> ClientQuery:
+        """Validate the options first, because the vector may take a lookup or the encoder."""
+        query = _build_query(request, b"", compiler.compile_filter(request.filter))
+        return replace(query, vector=await self._resolve_vector(request, call))
 
     async def _resolve_vector(self, request: api.QueryRequest, call: RoutedRequest) -> bytes:
         """Return the query's canonical vector. A text also sets `request.vector`."""
@@ -332,14 +344,17 @@ class QueryHandlers:
         return encode_vector(request.vector, self._manifest.dimensions, self._manifest.metric)
 
     def _encode_answer(
-        self, request: api.QueryRequest, answer: QueryAnswer, *, is_plain: bool
+        self, request: api.QueryRequest, answer: QueryAnswer, is_batched: bool = False
     ) -> bytes:
-        searched = list(map(describe_interval, answer.searched)) if request.explain else None
-        stats = api.QueryStats(
-            answer.peers_contacted, answer.ranges_searched, answer.rounds, searched
-        )
+        counts = answer.peers_contacted, len(answer.searched), answer.rounds
+        if request.explain:
+            calls = list(map(_describe_attempt, answer.attempts))
+            stats = api.QueryStats(*counts, list(map(describe_interval, answer.searched)), calls)
+        else:
+            stats = api.QueryStats(*counts)
         # Operators compare the fan-out of plain queries with the one that the grid was fitted for.
-        self._metrics.record_query(stats if is_plain else None, is_partial=bool(answer.missing))
+        is_plain = not (is_batched or request.has_options())
+        self._metrics.record_query(stats if is_plain else None, answer.has_failed_range)
         return encode_query_response(
             answer.hits, answer.missing, stats, None if request.text is None else request.vector
         )
