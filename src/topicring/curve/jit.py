@@ -175,8 +175,8 @@ class _PackageStamp:
     @functools.cache
     def get_source_stamp() -> bytes:
         root = Path(__file__).parent.parent
-        paths = sorted(path for name in _KERNEL_PACKAGES for path in (root / name).iterdir())
-        sources = (path.read_bytes() for path in paths if path.suffix == ".py")
+        paths = sorted(path for name in _KERNEL_PACKAGES for path in (root / name).rglob("*.py"))
+        sources = (path.read_bytes() for path in paths)
         return hashlib.sha256(b"".join(sources)).digest()
 
 

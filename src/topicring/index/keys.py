@@ -63,9 +63,8 @@ def _count_keys_below(sorted_keys: KeyWords, keys: KeyWords, index: int) -> int:
 
 
 @compile_kernel()
-def find_boundary_row(columns: Columns, boundary: bytes) -> int:
+def find_boundary_row(keys: KeyWords, boundary: bytes) -> int:
     """Return the number of rows below `boundary`, which is a key or KEY_SPACE_END."""
-    keys = columns.keys
     if len(boundary) != KEY_BYTES:
         return len(keys)
     words = np.frombuffer(boundary, np.uint64).reshape(-1, KEY_WORDS)

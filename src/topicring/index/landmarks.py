@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import bind_on_first_call, compile_kernel
-from topicring.index.distance import convert_to_distance, convert_to_euclidean
+from topicring.index.search.distance import convert_to_distance, convert_to_euclidean
 from topicring.model.vectors import Vectors
 
 LANDMARK_K = 20

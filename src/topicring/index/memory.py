@@ -7,8 +7,7 @@ import time
 import weakref
 
 import numpy as np
-
-from topicring.index.columns import Bytes
+from numpy.typing import NDArray
 
 _MIN_MAPPING_BYTES = 128 << 10
 _MAX_TEMPORARY_HEAP_BYTES = 1 << 20
@@ -20,7 +19,9 @@ _RELEASE_PAUSE = 0.0002
 _releasing: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
 
 
-def allocate_memory(byte_count: int, dense_bytes: int = 0, *, is_temporary: bool = False) -> Bytes:
+def allocate_memory(
+    byte_count: int, dense_bytes: int = 0, *, is_temporary: bool = False
+) -> NDArray[np.uint8]:
     """Return zeroed memory, of which the caller will write at least the first `dense_bytes`.
 
     A large allocation gets its own mapping: unlike the C heap, that returns to the operating

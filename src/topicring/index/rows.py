@@ -35,7 +35,6 @@ from topicring.index.records import (
     has_bytes_at,
     hash_field,
 )
-from topicring.index.search import Searcher
 from topicring.model.keys import Keys
 from topicring.model.vectors import Vectors
 
@@ -163,11 +162,11 @@ def gather_states(source_states: Bytes, origins: NDArray[np.uint32], states: Byt
 
 
 @compile_kernel()
-def delete_rows(searcher: Searcher, keys: bytes, payload_prefix: bytes) -> bytes:
+def delete_rows(segments: list[Columns], keys: bytes, payload_prefix: bytes) -> bytes:
     """Delete each key's row if its payload starts with `payload_prefix`; return the outcomes."""
     outcomes = np.empty(len(keys) // KEY_BYTES, np.uint8)
     outcomes[:] = OUTCOME_ABSENT
-    for columns in searcher.segments:
+    for columns in segments:
         for index, row in enumerate(find_rows(columns, keys)):
             if row == ABSENT_ROW or columns.states[row] == DELETED:
                 continue

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from topicring.curve.interval import KEY_BYTES, Interval
 from topicring.index.columns import (
     DELETED,
+    KEY_WORDS,
     Bytes,
     Columns,
     Rows,
@@ -21,7 +22,8 @@ from topicring.index.columns import (
 from topicring.index.keys import find_boundary_row
 from topicring.index.memory import allocate_memory
 from topicring.index.rows import read_rows, write_rows
-from topicring.index.tree import encode_nodes, order_rows
+from topicring.index.search.searcher import SearchSegment
+from topicring.index.search.structure import build_structure, compute_structure_bytes
 from topicring.model.batch import DescriptorBatch
 from topicring.model.filters import IndexKey
 from topicring.model.keys import Keys
@@ -69,13 +71,15 @@ class Segment:
         "field_indexes",
         "missing_fields",
         "payload_bytes",
+        "search_segment",
         "states",
         "unindexed_work",
     )
 
     def __init__(self, row_count: int, dimensions: int, payload_bytes: int) -> None:
         """Allocate a segment. The caller writes its rows and then calls `build_tree`."""
-        offsets = compute_column_offsets(row_count, dimensions, payload_bytes)
+        structure_bytes = compute_structure_bytes(row_count, dimensions)
+        offsets = compute_column_offsets(row_count, dimensions, payload_bytes, structure_bytes)
         memory = allocate_memory(offsets.item(-1), offsets.item(-2), is_temporary=True)
         self.dimensions = dimensions
         self.field_indexes: dict[IndexKey, Any] = {}  # See `index.field_index`.
@@ -89,6 +93,10 @@ class Segment:
         # A view of the last record offset, which is set once the rows are written.
         self._record_bytes = memory[offsets[-3] : offsets[-2]].view(np.uint32)[row_count:][:1]
         self.columns = create_columns(memory, offsets, dimensions, self.states, self._live_count)
+        keys = np.ndarray((row_count, KEY_WORDS), np.uint64, memory, offsets.item(2))
+        vectors = np.ndarray((row_count, dimensions), np.float32, memory, offsets.item(1))
+        keys.flags.writeable = vectors.flags.writeable = False
+        self.search_segment = SearchSegment(memory[:structure_bytes], keys, vectors, self.states)
 
     @classmethod
     def from_parts(cls, parts: deque[BatchColumns], bounds: tuple[float, float]) -> "Segment":
@@ -103,10 +111,7 @@ class Segment:
         return segment
 
     def build_tree(self) -> None:
-        order_rows(
-            self.columns, allocate_memory(8 * len(self.states), is_temporary=True).view(np.int64)
-        )
-        encode_nodes(self.columns)
+        build_structure(self.search_segment.vectors, self.search_segment.structure)
 
     @property
     def live_count(self) -> int:
@@ -125,8 +130,8 @@ class Segment:
     def find_span(self, interval: Interval) -> slice:
         """Return the rows whose keys are in `interval`."""
         return slice(
-            find_boundary_row(self.columns, interval.start),
-            find_boundary_row(self.columns, interval.end),
+            find_boundary_row(self.search_segment.keys, interval.start),
+            find_boundary_row(self.search_segment.keys, interval.end),
         )
 
     def count_rows(self, interval: Interval) -> int:

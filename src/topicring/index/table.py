@@ -7,13 +7,12 @@ import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 
-import msgspec
 import numpy as np
 
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.curve.jit import bind_kernel
 from topicring.index.buffer import WriteBuffer
-from topicring.index.columns import OUTSIDE_BOUNDS, append_columns
+from topicring.index.columns import OUTSIDE_BOUNDS
 from topicring.index.compaction import (
     BUSY_POLICY,
     IDLE_POLICY,
@@ -21,8 +20,8 @@ from topicring.index.compaction import (
     Compaction,
     choose_sources,
 )
-from topicring.index.distance import is_any_within
 from topicring.index.field_index import is_indexing_due, warm_up_field_index
+from topicring.index.hits import encode_hits
 from topicring.index.keys import ABSENT_ROW, find_rows
 from topicring.index.publishers import Span, count_publisher, count_publishers
 from topicring.index.rows import (
@@ -32,9 +31,10 @@ from topicring.index.rows import (
     filter_rows,
     sum_checksums,
 )
-from topicring.index.search import create_searcher, search_segments
+from topicring.index.search.distance import is_any_within
+from topicring.index.search.searcher import Searcher
 from topicring.index.segment import BatchColumns, Segment, count_fixed_bytes, list_columns
-from topicring.index.view import FilteredHits, TableView, warm_up_view
+from topicring.index.view import HITS_DECODER, FilteredHits, TableView, warm_up_view
 from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.descriptor import encode_payload_prefix, encode_source_field
 from topicring.model.keys import are_keys_ascending, count_keys, sort_unique_keys
@@ -47,7 +47,7 @@ MAX_SEARCH_HITS = 1 << 20  # Bounds the memory of one search.
 # A flush itself merges segments below this size: that costs less than a switch of threads.
 _INLINE_MERGE_ROWS = 128
 
-HITS_DECODER = msgspec.msgpack.Decoder(list[tuple[float, bytes, bytes]])
+__all__ = ["HITS_DECODER", "DescriptorTable", "warm_up_kernels"]
 
 
 class DescriptorTable:
@@ -66,7 +66,7 @@ class DescriptorTable:
         self._buffer = WriteBuffer()
         self.unsearched_bytes = 0  # See `WriteBuffer.add_batch`.
         self._set_segments([])
-        self._delete_rows, self._is_any_within, self._search_segments = _bind_kernels()
+        self._delete_rows, self._is_any_within, self._encode_hits = _bind_kernels()
 
     @classmethod
     def from_chunks(cls, manifest: Manifest, chunks: Iterable[bytes]) -> "DescriptorTable":
@@ -87,7 +87,7 @@ class DescriptorTable:
             if run and (batch.get_key(0) <= last_key or payload_bytes > MAX_SEGMENT_PAYLOAD_BYTES):
                 table._add_segment(Segment.from_parts(run, manifest.bounds))
                 payload_bytes = len(batch.payloads)
-            table._delete_rows(table._searcher, batch.key_data, b"")
+            table._delete_rows(table._columns, batch.key_data, b"")
             run.append(BatchColumns.view_batch(batch).move_off_heap())
             last_key = batch.get_key(-1)
         if run:
@@ -116,7 +116,7 @@ class DescriptorTable:
             raise ValueError(f"batch.dimensions must be {self._dimensions}, got {batch.dimensions}")
         keys = batch.key_data
         if len(keys) == KEY_BYTES and not self._buffer.batches:
-            self._delete_rows(self._searcher, keys, b"")
+            self._delete_rows(self._columns, keys, b"")
             self._buffer.add_row(batch)
         elif keys:
             if not are_keys_ascending(keys):
@@ -139,7 +139,7 @@ class DescriptorTable:
                 return OUTCOME_FORBIDDEN.to_bytes()
             self._buffer.remove_row(keys)
             return OUTCOME_DELETED.to_bytes()
-        return self._delete_rows(self._searcher, keys, prefix)
+        return self._delete_rows(self._columns, keys, prefix)
 
     def delete_interval(self, interval: Interval) -> None:
         self._flush_buffer()
@@ -157,10 +157,8 @@ class DescriptorTable:
         self.unsearched_bytes = 0
         if self._buffer.batches:
             self._flush_buffer()
-        encoded_hits = self._search_segments(
-            self._searcher, vector, k, radius, interval.start, interval.end
-        )
-        hits = [] if encoded_hits is None else HITS_DECODER.decode(encoded_hits)
+        rows = self._searcher.find_nearest_rows(vector, k, radius, interval)
+        hits = [] if rows is None else HITS_DECODER.decode(self._encode_hits(self._columns, rows))
         final_radius = hits[-1][0] if len(hits) == k else radius
         if self._buffer.rows and self._is_any_within(
             vector, self._buffer.vector_data, final_radius, self._is_cosine
@@ -336,16 +334,14 @@ class DescriptorTable:
 
     def _create_view(self, *, is_frozen: bool) -> TableView:
         self.unsearched_bytes = 0
-        return TableView(
-            self._segments, self._columns, self._dimensions, self._is_cosine, is_frozen=is_frozen
-        )
+        return TableView(self._segments, self._dimensions, self._is_cosine, is_frozen=is_frozen)
 
     def _flush_buffer(self) -> None:
         """Reads call this, so a failed allocation in any step must leave the rows unchanged."""
         if batches := self._buffer.list_contents():
             batch = self._merge_batches(batches, sum(map(len, batches)))
             segment = Segment.from_parts(deque([BatchColumns.view_batch(batch)]), self._bounds)
-            self._delete_rows(self._searcher, batch.key_data, b"")
+            self._delete_rows(self._columns, batch.key_data, b"")
             empty_buffer = WriteBuffer()
             self._append_segment(segment)
             self._buffer = empty_buffer
@@ -356,8 +352,7 @@ class DescriptorTable:
         self._merge_small_segments()
 
     def _append_segment(self, segment: Segment) -> None:
-        append_columns(self._columns, segment.columns)
-        self._segments.append(segment)
+        self._set_segments([*self._segments, segment])
 
     def _merge_small_segments(self) -> None:
         reserved = self._compaction.sources if self._compaction else ()
@@ -379,7 +374,7 @@ class DescriptorTable:
         # The largest segment is searched first, and gives the others a small radius.
         segments.sort(key=lambda segment: -len(segment.states))
         columns = list_columns(segments)
-        searcher = create_searcher(columns, self._is_cosine)
+        searcher = Searcher((segment.search_segment for segment in segments), self._is_cosine)
         self._segments, self._columns, self._searcher = segments, columns, searcher
 
     def _merge_batches(self, batches: list[DescriptorBatch], limit: int) -> DescriptorBatch:
@@ -410,15 +405,13 @@ class DescriptorTable:
 
 
 @functools.cache
-def _bind_kernels() -> tuple[
-    Callable[..., bytes], Callable[..., bool], Callable[..., bytes | None]
-]:
+def _bind_kernels() -> tuple[Callable[..., bytes], Callable[..., bool], Callable[..., bytes]]:
     """Cached, because binding in a forked peer would copy 0.8 MiB of numba's pages."""
-    searcher = create_searcher(list_columns([]), False)
+    columns = list_columns([])
     return (
-        bind_kernel(delete_rows, searcher, b"", b""),
+        bind_kernel(delete_rows, columns, b"", b""),
         bind_kernel(is_any_within, b"", b"", math.inf, False),
-        bind_kernel(search_segments, searcher, b"", 1, math.inf, b"", b""),
+        bind_kernel(encode_hits, columns, b""),
     )
 
 

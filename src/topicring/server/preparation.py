@@ -17,7 +17,7 @@ from topicring.coordinator import coordinator
 from topicring.curve.jit import find_cold_cache
 from topicring.index import compilation, landmarks, table
 from topicring.index.key_index import warm_up_key_index
-from topicring.index.search import search_segments
+from topicring.index.search.traversal import find_nearest_rows
 from topicring.model.batch import build_batch
 from topicring.model.manifest import Manifest
 from topicring.runtime.host import measure_available_memory
@@ -56,7 +56,7 @@ def _compile_in_subprocesses() -> Iterator[None]:
     """On the first start, fill the cache on spare cores. Whatever fails is compiled afterwards."""
     with contextlib.ExitStack() as cleanup:
         processes = []
-        if directory := find_cold_cache(search_segments):
+        if directory := find_cold_cache(find_nearest_rows):
             with contextlib.suppress(OSError):  # Of peers that start together, one gets the lock.
                 descriptor = os.open(directory, os.O_RDONLY)
                 cleanup.callback(os.close, descriptor)

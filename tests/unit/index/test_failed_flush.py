@@ -13,7 +13,7 @@ from topicring.model.manifest import Manifest
 MANIFEST = Manifest(exchange_id="test", dimensions=3)
 
 
-@pytest.mark.parametrize("step", ["append_columns", "list_columns", "create_searcher"])
+@pytest.mark.parametrize("step", ["list_columns", "Searcher"])
 def test_search_stays_exact_after_an_allocation_failed_in_a_flush(step):
     """A read or a capture flushes the buffer, and its failure does not stop the replica."""
     table, rng = table_module.DescriptorTable(MANIFEST), np.random.default_rng(0)

@@ -13,7 +13,7 @@ from tests.support.reference_table import (
     compute_distances,
 )
 from topicring.curve.interval import KEY_SPACE
-from topicring.index.columns import BRANCH_ROWS
+from topicring.index.search.layout import BRANCH_ROWS
 from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest
 from topicring.model.vectors import canonicalize_vectors

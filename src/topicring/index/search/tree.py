@@ -4,9 +4,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
-from topicring.index.block import BLOCK_ROWS, BRANCH_BLOCKS, encode_block
-from topicring.index.columns import BRANCH_ROWS, Columns, get_sibling_boxes
 from topicring.index.keys import HASH_MULTIPLIER
+from topicring.index.search.block import BLOCK_ROWS, BRANCH_BLOCKS, encode_block
+from topicring.index.search.layout import BRANCH_ROWS, Parts, get_sibling_boxes
 from topicring.model.vectors import Vectors
 
 _VARIANCE_SAMPLE_ROWS = 128
@@ -16,13 +16,12 @@ _MAX_TREE_DEPTH = 64
 _OUTLIER_ENTRY_GAP = 4 << (23 + 32)
 
 
-@compile_kernel(nogil=True)
-def order_rows(columns: Columns, entries: NDArray[np.int64]) -> None:
+@compile_kernel()
+def order_rows(vectors: Vectors, tree_rows: NDArray[np.uint32], entries: NDArray[np.int64]) -> None:
     """Fill `tree_rows` by splitting near the median, on a branch or block boundary.
 
     `entries` is scratch space for one element a row.
     """
-    vectors, tree_rows = columns.vectors, columns.tree_rows
     for row in range(len(tree_rows)):
         tree_rows[row] = row
     stops = np.empty(_MAX_TREE_DEPTH, np.int64)  # The ends of the subtrees that contain `start`.
@@ -150,17 +149,17 @@ def _partition_entries(entries: NDArray[np.int64], rank: int) -> None:
             last = boundary - 1
 
 
-@compile_kernel(nogil=True)
-def encode_nodes(columns: Columns) -> None:
+@compile_kernel()
+def encode_nodes(vectors: Vectors, parts: Parts) -> None:
     """Compute the box and row span of every node, and the codes of every block."""
-    dimensions, branch_count = columns.vectors.shape[1], columns.branch_count
-    boxes, spans, block_count = columns.boxes, columns.row_spans, len(columns.codes)
+    dimensions, branch_count = vectors.shape[1], parts.branch_count
+    boxes, spans, block_count = parts.boxes, parts.row_spans, len(parts.codes)
     coordinates = np.empty(dimensions * BLOCK_ROWS, np.float32).reshape(-1, BLOCK_ROWS)
     box = np.empty(2 * dimensions, np.float32)
     for block in range(block_count):
-        rows = columns.tree_rows[block * BLOCK_ROWS : (block + 1) * BLOCK_ROWS]
-        low_row, high_row = _gather_block(columns.vectors, rows, coordinates, box)
-        columns.code_errors[block] = encode_block(coordinates, len(rows), box, columns.codes[block])
+        rows = parts.tree_rows[block * BLOCK_ROWS : (block + 1) * BLOCK_ROWS]
+        low_row, high_row = _gather_block(vectors, rows, coordinates, box)
+        parts.code_errors[block] = encode_block(coordinates, len(rows), box, parts.codes[block])
 
         branch, sibling = block // BRANCH_BLOCKS, block % BRANCH_BLOCKS
         node = branch_count + block

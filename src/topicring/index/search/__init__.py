@@ -1,0 +1,1 @@
+"""Exact nearest-neighbour search of segments. It knows rows, and nothing of their payloads."""

@@ -1,0 +1,48 @@
+"""A segment's search structure: derived from its vectors, and stored in one flat buffer.
+
+A *row* is an index in key order. A second order, that of a kd-tree, divides the rows into *blocks*
+of BLOCK_ROWS and the blocks into *branches* of BRANCH_BLOCKS. Both are *nodes* with a bounding box;
+branches are numbered first.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.curve.jit import bind_on_first_call, compile_kernel
+from topicring.index.memory import allocate_memory
+from topicring.index.search.layout import compute_part_offsets, view_structure
+from topicring.index.search.tree import encode_nodes, order_rows
+from topicring.model.vectors import Vectors
+
+# A stored structure of another version is built again.
+STRUCTURE_VERSION = 1
+# Up to this width, a search needs the vectors in memory.
+MAX_HOT_DIMENSIONS = 32
+
+
+def compute_structure_bytes(row_count: int, dimensions: int) -> int:
+    """Return the size of the structure of a non-empty segment: a multiple of 64 bytes."""
+    return _compute_part_offsets(row_count, dimensions)[-1]
+
+
+def build_structure(vectors: Vectors, structure: NDArray[np.uint8]) -> None:
+    """Fill the zeroed `structure` for `vectors`, without the GIL. It should be 64-byte aligned."""
+    if len(structure) != (expected_bytes := compute_structure_bytes(*vectors.shape)):
+        raise ValueError(f"structure must have {expected_bytes} bytes, got {len(structure)}")
+    scratch = allocate_memory(8 * len(vectors), is_temporary=True).view(np.int64)
+    vectors = vectors.view()
+    vectors.flags.writeable = False
+    _build_structure(vectors, structure, scratch)
+
+
+_compute_part_offsets = bind_on_first_call(compute_part_offsets)
+
+
+@bind_on_first_call
+@compile_kernel(nogil=True)
+def _build_structure(
+    vectors: Vectors, structure: NDArray[np.uint8], scratch: NDArray[np.int64]
+) -> None:
+    parts = view_structure(structure, len(vectors), vectors.shape[1])
+    order_rows(vectors, parts.tree_rows, scratch)
+    encode_nodes(vectors, parts)
