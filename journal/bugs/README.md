@@ -348,4 +348,4 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 8.214 [`recover` missed a copy that returned at a new address while it waited](bug-8.214-moved-peer-missed-by-recover.md)
 - 8.215 [`recover --keep A --keep B` discarded the copy that A was listed for](bug-8.215-keep-prefers-present-group.md)
 - 8.216 [A settlement can leave a group of 2 that refuses writes](bug-8.216-settlement-leaves-two-voters.md)
-- 9.1 [A confirmed election of 3 voters drops applied entries](bug-9.1-confirmed-election-drops-applied-entries.md)
+- 9.1 [A former leader deleted committed entries when its id expired](bug-9.1-expired-leader-deletes-committed-entries.md)
