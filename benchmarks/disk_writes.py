@@ -13,7 +13,7 @@ from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.protocol.raft_state import Configuration, Entry, HardState, SnapshotPoint
 from topicring.storage.disk import Identity, Snapshot
-from topicring.storage.sqlite_disk import SqliteDisk
+from topicring.storage.system_disk import SystemDisk
 
 ROW_COUNT = 125_000
 
@@ -35,7 +35,7 @@ async def measure_operations(label, operations):
 
 
 async def run_benchmark(directory):
-    disk = SqliteDisk(directory / "data", directory / "watermark")
+    disk = SystemDisk(directory / "data", directory / "watermark")
     configuration = Configuration(0, ())
     await disk.create(
         Identity(1, 1, 1), HardState(), Snapshot(SnapshotPoint(0, 0, configuration), [])

@@ -11,7 +11,7 @@ import pytest
 
 from tests.compatibility.replay import compute_replay_digests
 from topicring.replica.state import history, range_state
-from topicring.storage.sqlite_disk import SqliteDisk
+from topicring.storage.system_disk import SystemDisk
 
 REPLAY_DIRECTORY = Path(__file__).with_name("replays")
 
@@ -23,7 +23,7 @@ def read_recorded_digests(release):
 async def replay_sample(release, directory):
     with tarfile.open(REPLAY_DIRECTORY / f"{release}.tar.xz") as archive:
         archive.extractall(directory, filter="data")
-    disk = SqliteDisk(directory / "data", directory / "watermark")
+    disk = SystemDisk(directory / "data", directory / "watermark")
     try:
         return await compute_replay_digests(disk)
     finally:

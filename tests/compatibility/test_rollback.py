@@ -5,14 +5,14 @@ from unittest import mock
 import pytest
 
 from tests.support.storage import create_replica, open_disk, read_state
-from topicring.storage import records, sqlite_disk
+from topicring.storage import records, system_disk
 
 
 async def test_previous_release_refuses_a_directory_after_one_start(tmp_path):
     def use_previous_format(module):
         return mock.patch.object(module, "FORMAT_VERSION", 3)
 
-    with use_previous_format(records), use_previous_format(sqlite_disk):
+    with use_previous_format(records), use_previous_format(system_disk):
         async with open_disk(tmp_path) as disk:
             await create_replica(disk)
         async with open_disk(tmp_path) as disk:

@@ -22,7 +22,7 @@ from topicring.runtime.environment import SystemRuntime
 from topicring.server.ownership import claim_data_directory
 from topicring.server.peer import Peer
 from topicring.server.revocations import RevocationEnforcer
-from topicring.storage.sqlite_disk import SqliteDisk
+from topicring.storage.system_disk import SystemDisk
 from topicring.transport.network import Network
 from topicring.trust.credentials import Credentials
 
@@ -46,7 +46,7 @@ async def start_peer(sample):
     credentials = Credentials.load(sample / "credentials.json")
     network = mock.AsyncMock(Network)
     network.connect.side_effect = ConnectionRefusedError
-    disk = SqliteDisk(sample / "data", sample / "new-watermark")
+    disk = SystemDisk(sample / "data", sample / "new-watermark")
     await claim_data_directory(disk, sample / "data", credentials)
     local, timing = write_sample.MEMBER.peer, Timing(recovery_delay=0.0)
     # Without a watermark it has rebooted, and a group this small then needs a confirmation. A

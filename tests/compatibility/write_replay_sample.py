@@ -26,7 +26,7 @@ from topicring.protocol.replica_messages import Deletion, Registration
 from topicring.replica.state.machine import apply_command
 from topicring.replica.state.range_state import RangeState
 from topicring.storage.disk import Identity, Snapshot
-from topicring.storage.sqlite_disk import SqliteDisk
+from topicring.storage.system_disk import SystemDisk
 
 RELEASE = metadata.version("topicring")
 OUTPUT_DIRECTORY = Path(__file__).with_name("replays")
@@ -150,7 +150,7 @@ def append_log(builder):
 
 
 async def write_sample(directory):
-    builder, disk = LogBuilder(), SqliteDisk(directory / "data", directory / "watermark")
+    builder, disk = LogBuilder(), SystemDisk(directory / "data", directory / "watermark")
     await disk.create(Identity(1, 2, MEMBER.id), HardState(1), build_snapshot(builder))
     append_log(builder)
     encoded = map(commands.encode_command, builder.commands)

@@ -46,7 +46,7 @@ from topicring.replica.state.range_state import RangeState
 from topicring.runtime.environment import SystemRuntime
 from topicring.server.ownership import claim_data_directory
 from topicring.storage.disk import Identity, Snapshot
-from topicring.storage.sqlite_disk import SqliteDisk
+from topicring.storage.system_disk import SystemDisk
 from topicring.transport.frames import PROTOCOL_VERSION
 from topicring.trust import certificates
 from topicring.trust.credentials import Credentials
@@ -213,7 +213,7 @@ async def write_gossip_state(disk, signing_key):
 async def write_sample(output_directory):
     output_directory.mkdir(parents=True)
     key = certificates.generate_key()
-    disk = SqliteDisk(output_directory / "data", output_directory / "watermark")
+    disk = SystemDisk(output_directory / "data", output_directory / "watermark")
     builder = await write_replica(disk)
     await write_gossip_state(disk, certificates.encode_private_key(key))
     credentials = Credentials(

@@ -91,9 +91,9 @@ def test_no_file_takes_the_descriptor_of_a_closed_stream(peer, start_process):
 def test_stop_ends_at_its_deadline_if_the_disk_hangs(peer):
     script = (
         "import asyncio; from topicring.cli.main import main; "
-        "from topicring.storage.sqlite_disk import SqliteDisk; "
+        "from topicring.storage.system_disk import SystemDisk; "
         "from topicring.server import process; process.STOP_TIMEOUT = 1.0; "
-        "SqliteDisk.close = lambda _: asyncio.sleep(3600); main()"
+        "SystemDisk.close = lambda _: asyncio.sleep(3600); main()"
     )
     arguments = peer.command[peer.command.index("serve") :]
     with subprocess.Popen(

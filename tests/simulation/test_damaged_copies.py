@@ -22,7 +22,7 @@ async def test_damaged_copies_are_rewritten_before_a_restart_needs_them(controll
 async def test_rewrite_on_a_full_disk_keeps_the_memory_until_there_is_room(controller):
     voters = get_voters(controller)
     for node in voters:
-        node.drive.corrupt("append")
+        node.drive.corrupt()
         node.drive.capacity_bytes = node.drive.image.count_bytes() + 100
     await asyncio.sleep(150)
     assert all("damaged_copy" in node.peer.get_status().faults for node in voters)
@@ -39,7 +39,7 @@ async def test_rewrite_on_a_full_disk_keeps_the_memory_until_there_is_room(contr
 @define_script_test(6, request_rate=3.0)
 async def test_leader_that_cannot_rewrite_its_copy_is_replaced(controller):
     leader, follower, *_ = get_voters(controller)
-    leader.drive.corrupt("append")
+    leader.drive.corrupt()
     leader.drive.capacity_bytes = leader.drive.image.count_bytes() + 100
     await asyncio.sleep(10)
     await update_first_key(controller, follower)

@@ -11,7 +11,7 @@ from topicring.replica.space import IDLE_CHECK_PERIOD
 async def fill_disks(nodes):
     """Leave a tenth free, which is less than the reserve."""
     for node in nodes:
-        node.drive.update_image(values={**node.drive.image.values, "other": bytes(9 << 20)})
+        node.drive.set_values({**node.drive.image.values, "other": bytes(9 << 20)})
         node.drive.capacity_bytes = 10 << 20
     await asyncio.sleep(IDLE_CHECK_PERIOD + 1)
 

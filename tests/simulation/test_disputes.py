@@ -172,7 +172,7 @@ def test_dispute_is_raised_again_if_all_members_crash_before_they_store_it(harne
         for node in images:
             node.kill()
         for node, image in images.items():
-            node.drive.update_image(values=image.values)
+            node.drive.set_values(image.values)
             node.start()
         await check_kept_majority(harness, founder, majority)
 

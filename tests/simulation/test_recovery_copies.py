@@ -158,7 +158,10 @@ def count_copies(nodes):
         return replica is not None and (replica.snapshot.point.index or replica.entries)
 
     images = (node.drive.image for node in nodes)
-    return sum(any(map(has_rows, (image.replica, *image.quarantined))) for image in images)
+    return sum(
+        any(map(has_rows, (image.replica, *map(image.load_quarantined, image.quarantined))))
+        for image in images
+    )
 
 
 async def reboot_survivors_without_space(harness):

@@ -59,7 +59,7 @@ def test_recovery_stops_for_a_returning_quarantined_copy(harness, monkeypatch):
     async def run_steps():
         survivor, _ = await lose_founder(harness, monkeypatch)
         survivor.decommission()
-        survivor.drive.update_image(replica=None)  # It stopped before it had joined.
+        survivor.drive.delete_copies("replica")  # It stopped before it had joined.
         await check_late_return(harness, survivor)
         harness.add_nodes(1)
         await harness.check_nothing_is_lost()
@@ -131,7 +131,7 @@ def test_recovery_stops_for_a_returning_peer_that_is_still_reading_its_copy(
     async def run_steps():
         survivor, _ = await lose_founder(harness, monkeypatch)
         survivor.decommission()
-        survivor.drive.update_image(replica=None)
+        survivor.drive.delete_copies("replica")
         delay_quarantine_reads(monkeypatch, read_delay)
         await check_late_return(harness, survivor, return_delay)
         harness.add_nodes(1)

@@ -9,14 +9,14 @@ from topicring.raft.core.node import Node
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.writer import LogWriter
 from topicring.storage.disk import Identity, Snapshot
-from topicring.storage.sqlite_disk import SqliteDisk
+from topicring.storage.system_disk import SystemDisk
 
 IDENTITY = Identity(ring_id=1, group_id=2, member_id=3)
 
 
 @contextlib.asynccontextmanager
 async def open_disk(directory):
-    disk = SqliteDisk(directory / "data", directory / "watermark")
+    disk = SystemDisk(directory / "data", directory / "watermark")
     try:
         yield disk
     finally:

@@ -10,20 +10,13 @@ import fnmatch
 import functools
 import os
 import secrets
-import shutil
 import stat
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
 
 # Marks a file or directory that is not yet complete, or is being deleted.
 TEMPORARY_SUFFIX = ".tmp"
-# On ext4, the sync of one file delays that of all others, so a large file is synced in parts.
-_MAX_UNSYNCED_BYTES = 8 << 20
-
-
-def get_temporary_path(path: Path) -> Path:
-    return path.with_name(path.name + TEMPORARY_SUFFIX)
 
 
 def get_state_directory() -> Path:
@@ -96,13 +89,6 @@ def create_directory(directory: Path) -> None:
             directory.mkdir(mode=0o700, exist_ok=True)
 
 
-def rename_path(source: Path, target: Path) -> None:
-    with contextlib.ExitStack() as syncs:
-        for directory in dict.fromkeys([source.parent, target.parent]):
-            syncs.enter_context(_sync_afterwards(directory))
-        source.replace(target)
-
-
 @contextlib.contextmanager
 def open_replacement(
     path: Path, temporary_path: Path, mode: int = 0o666, *, overwrite: bool = True
@@ -126,17 +112,6 @@ def open_replacement(
         temporary_path.unlink(missing_ok=True)
 
 
-def write_file(path: Path, chunks: Iterable[bytes]) -> None:
-    """Replace the file at `path` atomically. Opens nothing once it has read from `chunks`."""
-    with _sync_afterwards(path.parent), open_replacement(path, get_temporary_path(path)) as file:
-        unsynced_bytes = 0
-        for chunk in chunks:
-            unsynced_bytes += file.write(chunk)
-            if unsynced_bytes >= _MAX_UNSYNCED_BYTES:
-                os.fdatasync(file.fileno())
-                unsynced_bytes = 0
-
-
 def write_private_file(
     path: Path, content: bytes, *, overwrite: bool = True, owner_path: Path | None = None
 ) -> None:
@@ -150,25 +125,3 @@ def write_private_file(
             os.fchown(file.fileno(), status.st_uid, status.st_gid)
         file.write(content)
     sync_directory(path.parent)
-
-
-def delete_directory(directory: Path) -> None:
-    """Delete `directory` atomically."""
-    temporary_path = get_temporary_path(directory)
-    rename_path(directory, temporary_path)
-    shutil.rmtree(temporary_path)
-
-
-def list_numbered_paths(directory: Path, prefix: str) -> list[Path]:
-    """Return the paths named `<prefix>-<number>`, in ascending order of number."""
-    paths = [path for path in list_paths(directory, f"{prefix}-*") if _get_suffix(path).isdecimal()]
-    return sorted(paths, key=lambda path: int(_get_suffix(path)))
-
-
-def get_next_numbered_path(directory: Path, prefix: str) -> Path:
-    paths = list_numbered_paths(directory, prefix)
-    return directory / f"{prefix}-{int(_get_suffix(paths[-1])) + 1 if paths else 1}"
-
-
-def _get_suffix(path: Path) -> str:
-    return path.name.partition("-")[2]

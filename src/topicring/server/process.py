@@ -41,7 +41,7 @@ from topicring.server.streams import QueuedOutput, replace_standard_error
 from topicring.server.tls_contexts import HttpsContext, PeerContexts
 from topicring.storage import watermark
 from topicring.storage.errors import DiskFailedError
-from topicring.storage.sqlite_disk import SqliteDisk
+from topicring.storage.system_disk import SystemDisk
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.frames import PROTOCOL_VERSION
 from topicring.transport.tls import TlsNetwork
@@ -227,12 +227,12 @@ class _PeerProcess:
         )
         return peer
 
-    def _open_disk(self) -> SqliteDisk:
+    def _open_disk(self) -> SystemDisk:
         settings, credentials = self._settings, self._credentials
         path = watermark.get_watermark_path(
             settings.runtime_directory, credentials.manifest.exchange_id, credentials.name
         )
-        return SqliteDisk(settings.data_directory, path, settings.max_disk_bytes)
+        return SystemDisk(settings.data_directory, path, settings.max_disk_bytes)
 
     def _create_endpoint(self, network: TlsNetwork) -> Endpoint:
         manifest = self._credentials.manifest
@@ -255,7 +255,7 @@ class _PeerProcess:
             settings.avoids_voting,
         )
 
-    def _create_peer(self, runtime: SystemRuntime, network: TlsNetwork, disk: SqliteDisk) -> Peer:
+    def _create_peer(self, runtime: SystemRuntime, network: TlsNetwork, disk: SystemDisk) -> Peer:
         settings, manifest = self._settings, self._credentials.manifest
         runtime.start_threads()
         peer = Peer(
@@ -272,7 +272,7 @@ class _PeerProcess:
         return peer
 
     def _create_control_server(
-        self, peer: Peer, disk: SqliteDisk, verifier: TokenVerifier
+        self, peer: Peer, disk: SystemDisk, verifier: TokenVerifier
     ) -> ControlServer:
         async def leave_exchange(arguments: dict[str, Any]) -> int | None:
             logger.info("leaving the exchange")

@@ -10,7 +10,7 @@ from pathlib import Path
 import uvloop
 
 from topicring.model.errors import TopicringError
-from topicring.runtime.files import is_directory, list_numbered_paths
+from topicring.runtime.files import is_directory, list_paths
 from topicring.server.memory import tune_allocator
 from topicring.storage.replica_store import COPY_PREFIXES
 from topicring.transport.endpoint import Endpoint
@@ -21,7 +21,7 @@ _STOP_CHECK_PERIOD = 0.02
 def may_hold_copy(data_directory: Path) -> bool:
     """Return False if `data_directory` is absent, or has no replica and no quarantined copy."""
     try:
-        return any(list_numbered_paths(data_directory, prefix) for prefix in COPY_PREFIXES)
+        return any(list_paths(data_directory, f"{prefix}-*[0-9]") for prefix in COPY_PREFIXES)
     except OSError:
         pass
     try:

@@ -1,7 +1,7 @@
-"""The interface to one peer's durable state. SQLite implements it, and so does the simulator."""
+"""The interface to one peer's durable state. `DataDirectory` implements it."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -9,6 +9,10 @@ import msgspec
 
 from topicring.model.ring import GroupId, MemberId, RingId
 from topicring.protocol.raft_state import Entry, HardState, IdOrigin, Position, SnapshotPoint
+from topicring.storage.files import Content, FileStore, StoredFile
+
+# Turns the chunks of a snapshot of formats 1 to 3 into this format's content. It may block.
+Converter = Callable[[Iterable[bytes], FileStore], Content]
 
 
 class Identity(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -24,6 +28,7 @@ class Snapshot:
     point: SnapshotPoint
     # Opaque, a few MiB each at most. May be lazy: iterate once, and off the event loop.
     chunks: Iterable[bytes]
+    files: Sequence[StoredFile] = ()
 
 
 @dataclass(frozen=True)
@@ -45,24 +50,17 @@ class DiskSpace:
     total_bytes: int
     used_bytes: int = 0  # By this peer's files.
     is_over_limit: bool = False  # Over the operator's limit, which the other fields respect.
-    replica_bytes: int = 0  # Of the open replica's snapshot and log.
-    checkpoint_bytes: int = 0  # Of the second snapshot, while a checkpoint is in progress.
+    replica_bytes: int = 0  # Of the open replica's files and log.
+    checkpoint_bytes: int = 0  # Of the new files that no checkpoint names yet.
 
     @property
     def margin_bytes(self) -> int:
-        """Room for the entries in flight, and for those of later deletions."""
-        return min(64 << 20, self.total_bytes // 4)
+        return get_margin_bytes(self.total_bytes)
 
 
-class Spool(Protocol):
-    """A temporary file for a snapshot that is being received. It ends with the process."""
-
-    async def append(self, data: bytes) -> None: ...
-
-    def read_at(self, offset: int, byte_count: int) -> bytes:
-        """Block until the bytes are read. Any thread may call it."""
-
-    def close(self) -> None: ...
+def get_margin_bytes(total_bytes: int) -> int:
+    """Return the space for the entries in flight, and for those of later deletions."""
+    return min(64 << 20, total_bytes // 4)
 
 
 class Disk(Protocol):
@@ -77,8 +75,15 @@ class Disk(Protocol):
     watermark_path: str | None
     is_from_release_0_3: bool  # No later release has loaded a replica from this directory.
 
-    async def load(self) -> StoredReplica | None:
-        """Return the verified replica, or None if there is none. Raises `CorruptDataError`."""
+    @property
+    def files(self) -> FileStore: ...
+
+    async def load(self, convert: Converter | None = None) -> StoredReplica | None:
+        """Return the replica, or None if there is none. Raises `CorruptDataError`.
+
+        It verifies the log and the sizes of the files; their readers verify their content. It first
+        migrates a replica of an earlier format, by default with the same chunks.
+        """
 
     async def create(
         self,
@@ -93,13 +98,22 @@ class Disk(Protocol):
         """Store `hard_state` and `entries`, which replace all from `entries[0].index` on."""
 
     async def save_snapshot(self, snapshot: Snapshot, *, keep_later_entries: bool) -> None:
-        """Replace the snapshot, and delete the entries that it includes, or else all entries."""
+        """Replace the snapshot, and delete the entries that it includes, or else all entries.
 
-    async def verify_replica(self) -> None:
-        """Raise `CorruptDataError` unless a `load` would succeed.
-
-        Like `save_snapshot`, it does not delay an `append` for its whole duration.
+        After `DiskFullError`, the replica stays open as it was.
         """
+
+    async def verify_replica(self, max_bytes: int = ...) -> None:
+        """Read the next `max_bytes` of the replica from the device. It delays no `append`.
+
+        Raises `CorruptDataError` for a damaged log. `list_damaged_files` has the other damage.
+        """
+
+    def list_damaged_files(self) -> list[StoredFile]:
+        """Return those files of the stored snapshot in which any reader has found damage."""
+
+    async def repair_file(self, file: StoredFile, replacement: StoredFile | None) -> None:
+        """Give `file` the content of `replacement`. Without one, check if the damage has lasted."""
 
     async def delete(self) -> None:
         """Delete the replica, whose data is committed elsewhere."""
@@ -114,11 +128,12 @@ class Disk(Protocol):
         """Return the names of the quarantined copies, oldest first."""
 
     async def load_quarantined(self, name: str) -> StoredReplica:
-        """Like `load`, but the replica stays open."""
+        """Like `load`, but it verifies every byte, changes nothing, and closes no replica."""
 
     async def delete_quarantined(self, name: str) -> None: ...
 
-    async def open_spool(self) -> Spool: ...
+    async def free_files(self) -> None:
+        """Free the space of the files that have lost their last reference."""
 
     async def measure_space(self) -> DiskSpace:
         """Also raises `DiskFailedError` if the replica's files are no longer at their paths.

@@ -1,239 +1,323 @@
-"""A replica's log in SQLite: one row per entry, followed by one trailer row.
+"""A replica's log file: its checkpoint, and then one record for each append.
 
-The trailer holds the identity, the hard state and the snapshot reference. Each append overwrites it
-and writes a new one, so the usual append is one statement that changes one page, and a log that
-has lost its last rows has no trailer. Rows that the snapshot includes are garbage, which is deleted
-in small steps.
+A checkpoint writes a new file, and renames it over the old one. See docs/storage.md for the format.
 
-Only one connection may use the WAL: up to SQLite 3.51.2, two can race on its reset.
+Only the last append can be unsynced, so only it can be torn. An invalid record is therefore damage
+if a valid one follows it, or if it starts below the *synced length* at the start of the file.
 """
 
-import sqlite3
-from collections import deque
-from collections.abc import Iterator, Sequence
-from pathlib import Path
+import bisect
+import enum
+import errno
+import struct
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 import msgspec
+import xxhash
 import zstandard
-from msgspec.structs import replace
 
-from topicring.protocol.raft_state import Entry, HardState
-from topicring.runtime.files import find_status
+from topicring.protocol.raft_state import Entry, HardState, SnapshotPoint
 from topicring.storage.disk import Identity
 from topicring.storage.errors import CorruptDataError
-from topicring.storage.records import decode_record, encode_record
-from topicring.storage.snapshot_file import COMPRESSION_LEVEL, SnapshotFile
+from topicring.storage.file_system import MAX_UNSYNCED_BYTES, FileSystem, OpenFile
+from topicring.storage.files import FileRef
+from topicring.storage.records import (
+    COMPRESSION_LEVEL,
+    ENVELOPE_BYTES,
+    FORMAT_VERSION,
+    decode_record,
+    encode_record,
+)
 
-_MAX_WAL_BYTES = 2 << 20
-_SETTINGS = f"""
-    PRAGMA locking_mode = EXCLUSIVE;  -- Before WAL is used: no shared memory, no lock calls.
-    PRAGMA synchronous = FULL;        -- In WAL mode, NORMAL does not sync a commit.
-    PRAGMA secure_delete = OFF;       -- Some builds default to overwriting every freed page.
-    PRAGMA temp_store = MEMORY;       -- A write must need no new file descriptor.
-    PRAGMA cache_size = 64;
-    PRAGMA wal_autocheckpoint = 0;    -- SQLite ignores the errors of an automatic checkpoint.
-    PRAGMA journal_size_limit = {_MAX_WAL_BYTES};
-"""
-_SCHEMA = """
-    PRAGMA auto_vacuum = FULL;
-    PRAGMA journal_mode = WAL;
-    CREATE TABLE log (position INTEGER PRIMARY KEY, record BLOB NOT NULL);
-"""
-# The first of the rows up to a position that have about 1 MiB together.
-_FIND_GARBAGE = """
-    SELECT min(position) FROM (
-        SELECT position, sum(size) OVER (ORDER BY position DESC) - size AS later_bytes FROM (
-            SELECT position, length(record) AS size FROM log
-            WHERE position <= ? ORDER BY position DESC LIMIT 2048
-        )
-    ) WHERE later_bytes < 1048576
-"""
-_VERSION_SLICE, _WAL_VERSIONS = slice(18, 20), b"\2\2"  # For writing and reading, in the header.
-_ROWS_PER_STATEMENT = 256
-# SQLite writes each byte twice, and rows compress to half. A smaller entry would save no page.
-_MIN_COMPRESSED_BYTES = 4096
-
-_Statement = tuple[str, Sequence[int | bytes]]
+_SYNCED_LENGTH_LABEL = "synced length"
+_HEADER_OFFSET = ENVELOPE_BYTES + 8
+_FRAME = struct.Struct("<8sIB?")  # The marker, the record's length, its kind, and if compressed.
+_HEADER_MARKER = b"topicrng"
+# A sync that does not grow the file needs no journal commit, and a quarter less CPU.
+_PADDING_BYTES = 16 << 10
+_MIN_COMPRESSED_BYTES = 4096  # A smaller record would save no page.
+_READ_BYTES = 1 << 20
+_BATCH_BYTES = 1 << 20
 
 
-class Trailer(msgspec.Struct, frozen=True, array_like=True):
+class LogHeader(msgspec.Struct, frozen=True, array_like=True):
     identity: Identity
-    hard_state: HardState
-    snapshot: SnapshotFile
-    last_term: int
+    number: int  # One more than that of the file that it replaces.
+    point: SnapshotPoint
+    files: tuple[FileRef, ...]
+
+
+class _Kind(enum.IntEnum):
+    HEADER = 1
+    CHUNK = 2
+    APPEND = 3
+
+
+class _Record(NamedTuple):
+    offset: int
+    end: int
+    kind: int
+    is_compressed: bool
+    payload: memoryview
+
+    def decompress(self) -> bytes | memoryview:
+        return zstandard.decompress(self.payload) if self.is_compressed else self.payload
+
+
+_APPEND_DECODER = msgspec.msgpack.Decoder(tuple[HardState, list[Entry]])
 
 
 class LogFile:
-    """Not thread-safe. After a failed write, it must be closed and opened again."""
+    """One thread at a time may write. Any thread may read below `length`.
 
-    trailer: Trailer
+    After a failed write, it must be dropped and opened again.
+    """
 
-    def __init__(self, path: Path, *, is_immutable: bool = False) -> None:
-        """An immutable one reads the database file alone: it takes no lock, and ignores the WAL."""
-        self._database = sqlite3.connect(
-            f"{path.absolute().as_uri()}?immutable={is_immutable:d}",
-            isolation_level=None,
-            check_same_thread=False,
-            cached_statements=8,
-            uri=True,
-        )
-        self.is_checkpoint_deferred = False  # Appends then leave the database file unchanged.
-        self._path = path
-        self._wal_path = path.with_name(f"{path.name}-wal")
-        self._terms: list[int] = []  # Of the snapshot's last entry, then of each entry in the log.
-        # `trailer.snapshot` lists all members, and encoding them would slow each append.
-        self._encoded_snapshot: tuple[SnapshotFile | None, msgspec.Raw] = None, msgspec.Raw()
+    header: LogHeader
+    hard_state: HardState
 
-    def initialize(self, identity: Identity, hard_state: HardState, snapshot: SnapshotFile) -> None:
-        self._database.executescript(_SETTINGS + _SCHEMA)
-        self.trailer = Trailer(identity, hard_state, snapshot, snapshot.point.term)
-        self._terms = [snapshot.point.term]
-        self._commit_rows([], [])
+    def __init__(self, handle: OpenFile, path: str) -> None:
+        self.handle = handle
+        self.path = path
+        self.length = _HEADER_OFFSET  # The end of the last complete record.
+        self.file_bytes = 0  # With the padding.
+        self.last_index = 0
+        self._marker = _HEADER_MARKER
+        self._stated_length = 0  # The synced length that the file states.
+        self._synced_length = 0
+        self._chunks_offset = self._chunks_end = 0
+        # Of each append that has an entry which no later one has replaced.
+        self._first_indices: list[int] = []
+        self._offsets: list[int] = []
 
-    def load_entries(self) -> list[Entry]:
-        return list(self.iterate_entries())
+    @classmethod
+    def create(
+        cls, file_system: FileSystem, path: str, header: LogHeader, chunks: Iterable[bytes]
+    ) -> "LogFile":
+        """Start a file. It is valid after `add_entries` and `finish`."""
+        log = cls(file_system.create_file(path), path)
+        log._add_record(_Kind.HEADER, msgspec.msgpack.encode(header))
+        log._set_header(header)
+        for chunk in chunks:
+            log._add_record(_Kind.CHUNK, chunk)
+        log._chunks_end = log.length
+        return log
 
-    def iterate_entries(self) -> Iterator[Entry]:
-        """Verify the whole log, set `trailer` and yield the entries. Read it to the end."""
-        self._database.executescript(_SETTINGS)
-        # The integrity check does not cover the header's versions, which select these properties.
-        (journal_mode,) = self._database.execute("PRAGMA journal_mode").fetchone()
-        if journal_mode != "wal":
-            raise CorruptDataError(f"the log has journal_mode {journal_mode}, expected wal")
-        self._database.executescript("BEGIN; DELETE FROM log WHERE position < 0; ROLLBACK;")
-        return self._read_entries()
+    def add_entries(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
+        """Like `append_entries`, but neither atomic nor synced."""
+        start = byte_count = 0
+        for stop, entry in enumerate(entries, 1):
+            byte_count += len(entry.command)
+            if byte_count >= _BATCH_BYTES and stop < len(entries):
+                self.add_entries(hard_state, entries[start:stop])
+                start, byte_count = stop, 0
+        offset, batch = self.length, entries[start:]
+        self._check_entries(batch)
+        self._add_record(_Kind.APPEND, msgspec.msgpack.encode((hard_state, batch)))
+        self._record_append(offset, hard_state, batch)
 
-    def verify_database_file(self, trailer: Trailer, last_index: int) -> None:
-        """Make the checks of `iterate_entries` on an immutable log that must end as given."""
-        with self._path.open("rb") as file:
-            if (versions := file.read(_VERSION_SLICE.stop)[_VERSION_SLICE]) != _WAL_VERSIONS:
-                raise CorruptDataError(f"the log's header has the versions {list(versions)}")
-        deque(self._read_entries(), 0)
-        if (self.trailer, self.last_index) != (trailer, last_index):
-            raise CorruptDataError(f"the log {self._path} has lost its last writes")
+    def copy_appends(self, source: "LogFile", start: int, stop: int) -> None:
+        """Add the entries after the checkpoint from the records of `source` in [start, stop)."""
+        for record in source._reread_records(start, stop):
+            hard_state, entries = _APPEND_DECODER.decode(record.decompress())
+            point_index = self.header.point.index
+            self.add_entries(hard_state, [entry for entry in entries if entry.index > point_index])
 
-    def _read_entries(self) -> Iterator[Entry]:
-        (check_result,) = self._database.execute("PRAGMA quick_check(1)").fetchone()
-        if check_result != "ok":
-            raise CorruptDataError(f"the log fails SQLite's integrity check: {check_result}")
-        rows = self._database.execute("SELECT position, record FROM log ORDER BY 1 DESC")
-        trailer_position, record = rows.fetchone() or (0, None)
-        payload = decode_record(f"trailer {trailer_position}", record)
-        self.trailer = msgspec.msgpack.decode(payload, type=Trailer)
-        rows.close()
+    def sync(self) -> None:
+        self.handle.sync()
+        self._synced_length = self.length
 
-        point = self.trailer.snapshot.point
-        self._terms = [point.term]
-        query = "SELECT position, record FROM log WHERE position > ? AND position < ? ORDER BY 1"
-        for position, record in self._database.execute(query, [point.index, trailer_position]):
-            if position != self._next_index:
-                raise CorruptDataError(f"the log has row {position}, expected {self._next_index}")
-            payload = decode_record(self._format_next_label(), record)
-            entry = _decode_entry(payload)
-            self._terms.append(entry.term)
-            yield entry
-        if (self._next_index, self._terms[-1]) != (trailer_position, self.trailer.last_term):
-            raise CorruptDataError(f"entry {trailer_position - 1} is missing or outdated")
+    def finish(self) -> None:
+        """Sync the file, and state that none of its records can be torn."""
+        if self._stated_length < self.length:
+            self._write_synced_length(self.length)
+            self.sync()
+
+    @classmethod
+    def open(
+        cls, file_system: FileSystem, path: str, *, is_writable: bool
+    ) -> tuple["LogFile", list[Entry]]:
+        """Verify the file, and also return the entries after its checkpoint."""
+        if (status := file_system.find_status(path)) is None:
+            raise CorruptDataError(f"{path} is missing")
+        log = cls(file_system.open_file(path, is_writable=is_writable), path)
+        log.file_bytes = status.byte_count
+        if is_writable:
+            # A killed process may have left an unsynced append. After a failed sync, the page cache
+            # has one that the device lacks.
+            log.handle.sync()
+            log.handle.drop_cache(0, 0)
+        entries = log._read_all_records()
+        if log._has_torn_tail() and is_writable:
+            log.handle.truncate(log.length)
+            log.handle.sync()
+            log.file_bytes = log.length
+        return log, entries
 
     def append_entries(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
-        trailer, terms = self.trailer, self._terms
-        snapshot_index = trailer.snapshot.point.index
-        deletions: list[_Statement] = []
-        if entries and snapshot_index < entries[0].index < self._next_index:
-            deletions.append(("DELETE FROM log WHERE position >= ?", [entries[0].index]))
-            del terms[entries[0].index - snapshot_index :]
-        values: list[int | bytes] = []
-        for entry in entries:
-            if entry.index != self._next_index:
+        """Store `hard_state` and `entries`, which replace all from `entries[0].index` on."""
+        self._check_entries(entries)
+        offset = self.length
+        data = self._encode_record(_Kind.APPEND, msgspec.msgpack.encode((hard_state, entries)))
+        end = offset + len(data)
+        if end > self.file_bytes:
+            if self._stated_length < offset:
+                self._write_synced_length(offset)
+            if len(data) < _PADDING_BYTES // 2:
+                data += bytes(_PADDING_BYTES - len(data))
+            self.file_bytes = offset + len(data)
+        self.handle.write_at(offset, data)
+        self.handle.sync()
+        self.length = end
+        self._record_append(offset, hard_state, entries)
+
+    def find_offset(self, index: int) -> int:
+        """Return the offset of the append that holds entry `index`, or else `length`."""
+        if not self.header.point.index < index <= self.last_index:
+            return self.length
+        return self._offsets[bisect.bisect_right(self._first_indices, index) - 1]
+
+    def read_chunks(self) -> Iterator[bytes]:
+        for record in self._read_synced_records(self._chunks_offset, self._chunks_end):
+            yield bytes(record.decompress())
+
+    def verify_records(self) -> Iterator[int]:
+        """Read the records that exist now from the device, and yield the size of each."""
+        stop = self.length
+        self.handle.drop_cache(0, 0)
+        for record in self._reread_records(_HEADER_OFFSET, stop):
+            yield record.end - record.offset
+
+    def _set_header(self, header: LogHeader) -> None:
+        self.header, self.last_index = header, header.point.index
+        # It differs between files, whose old blocks a file system may expose after a power loss.
+        self._marker = xxhash.xxh3_64_digest(msgspec.msgpack.encode(header))
+        self._chunks_offset = self._chunks_end = self.length
+
+    def _check_entries(self, entries: Sequence[Entry]) -> None:
+        if not entries:
+            return
+        expected = max(self.header.point.index + 1, min(entries[0].index, self.last_index + 1))
+        for index, entry in enumerate(entries, expected):
+            if entry.index != index:
                 raise ValueError(
-                    f"entries must be consecutive: expected {self._next_index}, got {entry.index}"
+                    f"entries must be consecutive: expected {index}, got {entry.index}"
                 )
-            values += entry.index, encode_record(self._format_next_label(), _encode_entry(entry))
-            terms.append(entry.term)
-        self.trailer = Trailer(trailer.identity, hard_state, trailer.snapshot, terms[-1])
-        self._commit_rows(deletions, values)
-        wal_status = None if self.is_checkpoint_deferred else find_status(self._wal_path)
-        if wal_status and wal_status.st_size > _MAX_WAL_BYTES:
-            self.checkpoint_wal()  # The next commit truncates the WAL to `journal_size_limit`.
 
-    def set_snapshot(self, snapshot: SnapshotFile, *, keep_later_entries: bool) -> None:
-        point, old_index = snapshot.point, self.trailer.snapshot.point.index
-        if keep_later_entries and not old_index <= point.index < self._next_index:
-            raise ValueError(
-                f"snapshot index must be in {old_index}..{self._next_index - 1}, got {point.index}"
-            )
-        last_deleted = point.index if keep_later_entries else self._next_index
-        self._terms = [point.term, *self._terms[last_deleted - old_index + 1 :]]
-        self.trailer = replace(self.trailer, snapshot=snapshot, last_term=self._terms[-1])
-        deletion = ("DELETE FROM log WHERE position > ?", [point.index])
-        self._commit_rows([] if keep_later_entries else [deletion], [])
+    def _record_append(self, offset: int, hard_state: HardState, entries: Sequence[Entry]) -> None:
+        self.hard_state = hard_state
+        if entries:
+            if entries[0].index <= self.last_index:
+                kept_count = bisect.bisect_left(self._first_indices, entries[0].index)
+                del self._first_indices[kept_count:], self._offsets[kept_count:]
+            self._first_indices.append(entries[0].index)
+            self._offsets.append(offset)
+            self.last_index = entries[-1].index
 
-    def delete_some_garbage(self) -> bool:
-        """Return False if there was none. The newest rows go first, because they end the file."""
-        last_index = self.trailer.snapshot.point.index
-        (first_index,) = self._database.execute(_FIND_GARBAGE, [last_index]).fetchone()
-        if first_index is None:
-            return False
-        statement = "DELETE FROM log WHERE position BETWEEN ? AND ?"
-        if not self._database.execute(statement, [first_index, last_index]).rowcount:
-            # Its key is damaged, and the caller would repeat this call without end.
-            raise sqlite3.DatabaseError(f"row {first_index} is out of order")
-        self.checkpoint_wal()
-        return True
+    def _write_synced_length(self, length: int) -> None:
+        record = encode_record(_SYNCED_LENGTH_LABEL, length.to_bytes(8, "little"), FORMAT_VERSION)
+        self.handle.write_at(0, record)
+        self._stated_length = length
 
-    def checkpoint_wal(self) -> None:
-        """Copy the WAL into the database file, sync both, and release the space of deleted rows."""
-        self._database.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+    def _encode_record(self, kind: _Kind, payload: bytes) -> bytes:
+        if is_compressed := len(payload) >= _MIN_COMPRESSED_BYTES:
+            payload = zstandard.compress(payload, COMPRESSION_LEVEL)
+        frame = _FRAME.pack(self._marker, ENVELOPE_BYTES + len(payload), kind, is_compressed)
+        return frame + encode_record(_format_label(frame, self.length), payload, FORMAT_VERSION)
 
-    def close(self) -> None:
-        self._database.close()
+    def _add_record(self, kind: _Kind, payload: bytes) -> None:
+        data = self._encode_record(kind, payload)
+        self.handle.write_at(self.length, data)
+        self.file_bytes = self.length = self.length + len(data)
+        if self.length - self._synced_length >= MAX_UNSYNCED_BYTES:
+            self.sync()
 
-    @property
-    def last_index(self) -> int:
-        return self._next_index - 1
+    def _read_all_records(self) -> list[Entry]:
+        entries: list[Entry] = []
+        for record in self._read_records(_HEADER_OFFSET, self.file_bytes):
+            self.length = record.end
+            if record.kind == _Kind.HEADER:
+                self._set_header(msgspec.msgpack.decode(record.decompress(), type=LogHeader))
+            elif record.kind == _Kind.CHUNK:
+                self._chunks_end = record.end
+            else:
+                hard_state, batch = _APPEND_DECODER.decode(record.decompress())
+                if batch:
+                    entries[batch[0].index - self.header.point.index - 1 :] = batch
+                self._record_append(record.offset, hard_state, batch)
+        self._stated_length = self._read_synced_length()
+        if self.length < self._stated_length or self.length <= max(
+            self._chunks_end, _HEADER_OFFSET
+        ):
+            raise self._build_damage_error(self.length)
+        return entries
 
-    @property
-    def _next_index(self) -> int:
-        return self.trailer.snapshot.point.index + len(self._terms)
+    def _read_synced_length(self) -> int:
+        """Return 0 for an invalid one: its own write may have been torn."""
+        try:
+            record = self.handle.read_at(0, _HEADER_OFFSET)
+            return int.from_bytes(decode_record(_SYNCED_LENGTH_LABEL, record), "little")
+        except CorruptDataError:
+            return 0
 
-    def _format_next_label(self) -> str:
-        # The previous term chains the entries, so one that was overwritten cannot reappear.
-        member_id = self.trailer.identity.member_id
-        return f"member {member_id} entry {self._next_index} after term {self._terms[-1]}"
+    def _has_torn_tail(self) -> bool:
+        """Return whether more than padding follows the last record. Raise if a record does."""
+        tail, start = self.handle.read_at(self.length, self.file_bytes - self.length), 0
+        while (start := tail.find(self._marker, start + 1)) > 0:
+            if any(self._read_records(self.length + start, self.file_bytes)):
+                raise self._build_damage_error(self.length)
+        return tail.count(0) < len(tail)
 
-    def _encode_trailer(self) -> bytes:
-        snapshot = self.trailer.snapshot
-        if self._encoded_snapshot[0] is not snapshot:
-            self._encoded_snapshot = snapshot, msgspec.Raw(msgspec.msgpack.encode(snapshot))
-        return msgspec.msgpack.encode(replace(self.trailer, snapshot=self._encoded_snapshot[1]))
+    def _reread_records(self, start: int, stop: int) -> Iterator[_Record]:
+        """A running member can write an unreadable sector again, so that counts as damage."""
+        try:
+            yield from self._read_synced_records(start, stop)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            raise CorruptDataError(f"{self.path} is unreadable: {error}") from error
 
-    def _commit_rows(self, statements: list[_Statement], values: list[int | bytes]) -> None:
-        """Run `statements`, then write rows and the trailer, all in one transaction.
+    def _read_synced_records(self, start: int, stop: int) -> Iterator[_Record]:
+        for record in self._read_records(start, stop):
+            start = record.end
+            yield record
+        if start < stop:
+            raise self._build_damage_error(start)
 
-        `values` holds each row's position and record in turn.
-        """
-        position = self._next_index
-        values += position, encode_record(f"trailer {position}", self._encode_trailer())
-        # Each statement has to retake the GIL from the event loop, so rows share a statement.
-        for start in range(0, len(values), 2 * _ROWS_PER_STATEMENT):
-            chunk = values[start : start + 2 * _ROWS_PER_STATEMENT]
-            text = "INSERT OR REPLACE INTO log VALUES (?,?)" + ",(?,?)" * (len(chunk) // 2 - 1)
-            statements.append((text, chunk))
-        if len(statements) > 1:
-            statements = [("BEGIN", []), *statements, ("COMMIT", [])]
-        for text, parameters in statements:
-            self._database.execute(text, parameters)
+    def _read_records(self, offset: int, stop: int) -> Iterator[_Record]:
+        """Yield the records from `offset` on, up to `stop` or to the first invalid one."""
+        window, window_offset = b"", offset
+
+        def read_bytes(start: int, byte_count: int) -> bytes:
+            nonlocal window, window_offset
+            if start + byte_count > window_offset + len(window):
+                window_offset = start
+                window = self.handle.read_at(start, min(max(byte_count, _READ_BYTES), stop - start))
+            return window[start - window_offset : start - window_offset + byte_count]
+
+        while len(frame := read_bytes(offset, _FRAME.size)) == _FRAME.size:
+            marker, length, kind, is_compressed = _FRAME.unpack(frame)
+            end = offset + _FRAME.size + length
+            if (
+                marker != (_HEADER_MARKER if offset == _HEADER_OFFSET else self._marker)
+                or end > stop
+            ):
+                return
+            try:
+                payload = decode_record(
+                    _format_label(frame, offset), read_bytes(offset + _FRAME.size, length)
+                )
+            except CorruptDataError:
+                return
+            yield _Record(offset, end, kind, is_compressed, payload)
+            offset = end
+
+    def _build_damage_error(self, offset: int) -> CorruptDataError:
+        return CorruptDataError(
+            f"{self.path} is damaged: it has no valid record at offset {offset}"
+        )
 
 
-def _encode_entry(entry: Entry) -> bytes:
-    payload = msgspec.msgpack.encode(entry)
-    if len(payload) < _MIN_COMPRESSED_BYTES:
-        return payload
-    return zstandard.compress(payload, COMPRESSION_LEVEL)
-
-
-def _decode_entry(payload: memoryview) -> Entry:
-    # In MessagePack, the first byte of a zstd frame is an integer, which starts no entry.
-    is_compressed = payload[: len(zstandard.FRAME_HEADER)] == zstandard.FRAME_HEADER
-    encoded = zstandard.decompress(payload) if is_compressed else payload
-    return msgspec.msgpack.decode(encoded, type=Entry)
+def _format_label(frame: bytes, offset: int) -> str:
+    return f"log record {frame.hex()} at {offset}"

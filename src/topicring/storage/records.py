@@ -9,13 +9,14 @@ import xxhash
 
 from topicring.storage.errors import CorruptDataError, UnsupportedFormatError
 
-# Every earlier version decodes as this one does, with defaults for the fields that it lacks.
 FORMAT_VERSION = 4
-# Only the directory's `format` value has a later one, so that 0.5.0 reads the snapshot transfers of
-# this release.
+# The default: 0.5.0 reads the transfers and the watermark of this release.
 RECORD_VERSION = 2
+# Level 1 adds entropy coding, which doubles the time and saves under a tenth of keys and vectors.
+COMPRESSION_LEVEL = -1
 
 _ENVELOPE = struct.Struct("<QH")
+ENVELOPE_BYTES = _ENVELOPE.size
 
 
 def encode_record(label: str, payload: bytes, version: int | None = None) -> bytes:

@@ -1,281 +1,347 @@
-"""The replica in a data directory, with blocking operations.
+"""The replica and the quarantined copies in a data directory, with blocking operations.
 
-A replica is a directory `replica-<number>` with a log and a snapshot. It appears and disappears by
-a rename, and the highest number is the current one.
+A copy is a directory with a log file and the immutable files that it names. It appears and
+disappears by a rename. Of the directories `replica-<number>`, the highest is the current one.
 """
 
-import errno
-import os
-import shutil
-import sqlite3
+import contextlib
+import dataclasses
 import threading
-import time
 from collections import deque
-from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
-from pathlib import Path
-from typing import TypeVar
+from collections.abc import Callable, Iterator, Sequence
 
 from topicring.protocol.raft_state import Entry, HardState
-from topicring.runtime import files
-from topicring.storage.disk import Identity, Snapshot, StoredReplica
-from topicring.storage.errors import CorruptDataError, DiskFailedError
-from topicring.storage.file_descriptors import retry_without_descriptors
-from topicring.storage.log_file import LogFile, Trailer
-from topicring.storage.snapshot_file import (
-    delete_other_snapshots,
-    read_snapshot,
-    read_snapshot_payloads,
-    write_snapshot,
+from topicring.runtime.files import TEMPORARY_SUFFIX, is_out_of_space
+from topicring.storage.disk import Converter, Snapshot, StoredReplica
+from topicring.storage.errors import CorruptDataError, DiskFailedError, DiskFullError
+from topicring.storage.file_store import DiskFile, DiskFileStore, read_verified_blocks
+from topicring.storage.file_system import (
+    FileSystem,
+    delete_tree,
+    is_at_path,
+    measure_files,
+    rename_durably,
+    translate_errors,
+    use_temporary_path,
 )
-
-T = TypeVar("T")
+from topicring.storage.files import FileRef, StoredFile
+from topicring.storage.legacy.copies import is_legacy_copy, read_legacy_copy
+from topicring.storage.log_file import LogFile, LogHeader
 
 _REPLICA_PREFIX = "replica"
 _QUARANTINE_PREFIX = "quarantine"
 COPY_PREFIXES = _REPLICA_PREFIX, _QUARANTINE_PREFIX  # Of the directories `<prefix>-<number>`.
-LOG_NAME = "log.sqlite"
-_WAL_NAME = f"{LOG_NAME}-wal"
-
-# These say nothing about the stored bytes, so they must not cause a quarantine.
-_ENVIRONMENT_ERROR_CODES = (
-    sqlite3.SQLITE_IOERR,
-    sqlite3.SQLITE_FULL,
-    sqlite3.SQLITE_CANTOPEN,
-    sqlite3.SQLITE_PERM,
-    sqlite3.SQLITE_BUSY,
-)
+LOG_NAME = "log"
+# A checkpoint copies the later entries beside the appends, until at most this much is left.
+_MAX_LOCKED_COPY_BYTES = 256 << 10
+_MAX_COPY_PASSES = 4
 
 
 class ReplicaStore:
-    """`append` and `check_files` may overlap `save_snapshot` or `verify_files`. Nothing else may.
+    """`append` and `check_files` may overlap one other operation, unless that closes the log."""
 
-    A step that finds no free file descriptor is repeated, so each one that opens a file can be.
-    """
-
-    def __init__(self, data_directory: Path) -> None:
-        self._data_directory = data_directory
+    def __init__(self, file_system: FileSystem, file_store: DiskFileStore) -> None:
+        self._file_system = file_system
+        self._file_store = file_store
+        self._data_directory = file_store.data_directory
+        self._lock = threading.Lock()  # Held to write the log, and to replace it.
+        self._directory = self._data_directory  # Of the open replica.
         self._log: LogFile | None = None
-        self._log_lock = threading.Lock()
+        self._files: dict[str, DiskFile] = {}  # Those that the log names, by name.
         self._corruption: CorruptDataError | None = None  # The damage that has closed the log.
-        self._directory = data_directory  # Of the open replica.
-        self._files: dict[str, os.stat_result] = {}  # All that a restart would need.
+        self._checked_change_time: int | None = None  # Of the directory.
+        self._scrubs: dict[str, Iterator[int]] = {}  # What remains of the current pass, by name.
+
+    def has_legacy_replica(self) -> bool:
+        directories = self._list_directories(_REPLICA_PREFIX)
+        return bool(directories) and is_legacy_copy(self._file_system, directories[-1])
+
+    def migrate(self, convert: Converter, mark_format: Callable[[], None]) -> None:
+        """Replace a replica of formats 1 to 3. Until `mark_format`, its release can still start."""
+        directory = self._delete_obsolete_replicas()
+        if directory is None or not is_legacy_copy(self._file_system, directory):
+            return
+        try:
+            with translate_errors(self._data_directory):
+                self._convert_copy(directory, convert, mark_format)
+            return
+        except DiskFullError as error:
+            reason = str(error)  # Its traceback would keep the new files open.
+        finally:
+            with contextlib.suppress(OSError):
+                self._file_store.delete_staged_files()
+        self._file_store.free_released_files()
+        raise DiskFullError(
+            f"cannot convert {directory} to this release's format, which needs space for a second "
+            f"copy: {reason}. The data is unchanged; free space, or start the previous release"
+        )
 
     def load(self) -> StoredReplica | None:
         self.close()
-        directory = self._delete_obsolete_replicas()
         # A killed process may have left changes that are visible but not yet durable.
-        retry_without_descriptors(lambda: files.sync_directory(self._data_directory))
-        return None if directory is None else self._load_directory(directory)
+        self._file_system.sync_directory(self._data_directory)
+        if (directory := self._delete_obsolete_replicas()) is None:
+            return None
+        self._file_system.sync_directory(directory)
+        stored, log, files = self._read_copy(directory, is_writable=True)
+        self._set_replica(directory, log, files, ())
+        self._delete_unnamed_files()
+        return stored
 
-    def _load_directory(self, directory: Path) -> StoredReplica:
-        try:
-            return self._open_replica(directory, _read_replica)
-        except CorruptDataError:
-            # SQLite reports a failed read as corruption. A lasting read error raises OSError here,
-            # and a transient one does not repeat.
-            retry_without_descriptors(lambda: _read_log_files(directory))
-        return self._open_replica(directory, _read_replica)
-
-    def create(
-        self,
-        identity: Identity,
-        hard_state: HardState,
-        snapshot: Snapshot,
-        entries: Sequence[Entry] = (),
-    ) -> None:
+    def create(self, stored: StoredReplica) -> None:
         self.close()
         self._delete_obsolete_replicas()
-        directory = self._find_next_path(_REPLICA_PREFIX)
-        self._write_directory(directory, StoredReplica(identity, hard_state, snapshot, entries))
+        self._set_replica(*self._write_copy(_REPLICA_PREFIX, stored), stored.snapshot.files)
         self._delete_obsolete_replicas()
-        self._open_replica(directory, lambda _, log: log.load_entries())
-
-    def save_quarantined(self, stored: StoredReplica) -> None:
-        self._write_directory(self._find_next_path(_QUARANTINE_PREFIX), stored)
-
-    def _write_directory(self, directory: Path, stored: StoredReplica) -> None:
-        identity, hard_state = stored.identity, stored.hard_state
-        snapshot, entries = stored.snapshot, stored.entries
-        temporary_directory = files.get_temporary_path(directory)
-        temporary_directory.mkdir()
-
-        def create_log() -> None:
-            for path in files.list_paths(temporary_directory, f"{LOG_NAME}*"):
-                path.unlink()
-            with closing(LogFile(temporary_directory / LOG_NAME)) as log:
-                log.initialize(identity, hard_state, reference)
-                if entries:
-                    log.append_entries(hard_state, entries)
-            files.sync_directory(temporary_directory)
-
-        try:
-            reference = retry_without_descriptors(
-                lambda: write_snapshot(temporary_directory, identity.member_id, snapshot)
-            )
-            retry_without_descriptors(create_log, temporary_directory)
-        except Exception:
-            shutil.rmtree(temporary_directory, ignore_errors=True)  # It may have filled the disk.
-            raise
-        retry_without_descriptors(lambda: files.rename_path(temporary_directory, directory))
 
     def append(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
-        self._write_log(lambda log: log.append_entries(hard_state, entries))
+        with self._lock:
+            log = self._get_log()
+            try:
+                log.append_entries(hard_state, entries)
+                self._check_paths(log, is_thorough=False)
+            except Exception as error:
+                # After a failed fsync, a later one may succeed without writing the lost pages.
+                self._log = None
+                if isinstance(error, OSError) and is_out_of_space(error):
+                    self._check_closed_log(log)
+                raise
 
     def save_snapshot(self, snapshot: Snapshot, keep_later_entries: bool) -> None:
-        member_id, directory = self._get_trailer().identity.member_id, self._directory
+        self.check_files()
+        old, index = self._get_log(), snapshot.point.index
+        if keep_later_entries and not old.header.point.index <= index <= old.last_index:
+            raise ValueError(
+                f"snapshot index must be in {old.header.point.index}..{old.last_index}, got {index}"
+            )
         try:
-            file = retry_without_descriptors(lambda: write_snapshot(directory, member_id, snapshot))
-        except OSError as error:
-            if _is_out_of_space(error):
-                self.verify_files()  # See `_check_closed_replica`.
+            self._replace_log(old, snapshot, keep_later_entries)
+        except (OSError, DiskFullError) as error:
+            if self._log and (isinstance(error, DiskFullError) or is_out_of_space(error)):
+                self._read_log(lambda: deque(old.verify_records(), 0))  # See `_check_closed_log`.
             raise
-
-        def refer_to_snapshot(log: LogFile) -> None:
-            del self._files[str(directory / log.trailer.snapshot.name)]
-            self._files[str(directory / file.name)] = (directory / file.name).stat()
-            log.set_snapshot(file, keep_later_entries=keep_later_entries)
-
-        try:
-            self._write_log(refer_to_snapshot)
-        except CorruptDataError:
-            (directory / file.name).unlink()  # The rewrite needs its space.
-            raise
-        retry_without_descriptors(lambda: delete_other_snapshots(directory, file))
-        started_at = time.monotonic()
-        while self._write_log(LogFile.delete_some_garbage):
-            time.sleep(time.monotonic() - started_at)  # The lock is not fair to waiting appends.
-            started_at = time.monotonic()
-
-    def verify_files(self) -> None:
-        """Make the checks of `load`, in constant memory. Appends wait only for a WAL checkpoint."""
-        directory, trailer = self._directory, self._get_trailer()
-
-        def read_snapshot_file() -> None:
-            _drop_cached_pages(directory / trailer.snapshot.name)
-            member_id = trailer.identity.member_id
-            deque(read_snapshot_payloads(directory, member_id, trailer.snapshot), 0)
-
-        try:
-            retry_without_descriptors(read_snapshot_file)
-            self._verify_log()
-        except OSError as error:
-            if error.errno != errno.EIO:
-                raise
-            raise CorruptDataError(f"a file in {directory} is unreadable: {error}") from error
-
-    def _verify_log(self) -> None:
-        """Move the WAL into the database file, and check that file while appends fill the WAL."""
-        path = self._directory / LOG_NAME
-
-        def freeze_database_file(log: LogFile) -> tuple[Trailer, int] | None:
-            try:
-                log.checkpoint_wal()
-            except sqlite3.Error as error:
-                if not _is_out_of_space(error):
-                    raise
-                return None  # The WAL is intact, so the peer keeps serving on a full disk.
-            log.is_checkpoint_deferred = True
-            return log.trailer, log.last_index
-
-        def read_database_file(trailer: Trailer, last_index: int) -> None:
-            _drop_cached_pages(path)
-            with closing(LogFile(path, is_immutable=True)) as log:
-                log.verify_database_file(trailer, last_index)
-
-        if (log_end := self._write_log(freeze_database_file)) is None:
-            return
-        try:
-            retry_without_descriptors(lambda: read_database_file(*log_end), self._directory)
-        except (CorruptDataError, sqlite3.Error, UnicodeDecodeError) as error:
-            if not (isinstance(error, CorruptDataError) or _is_corruption(error, path)):
-                raise
-            with self._log_lock:
-                self._get_log()  # A failed append may have closed it, which changes the file.
-                self.close()
-                self._corruption = CorruptDataError(f"{path} is damaged: {error}")
-                raise self._corruption from error
         finally:
-            if open_log := self._log:
-                open_log.is_checkpoint_deferred = False
+            if self._log:  # Otherwise it is unknown which of the two logs is durable.
+                with contextlib.suppress(OSError):
+                    self._delete_unnamed_files()
+
+    def verify_files(self, max_bytes: int) -> None:
+        """Continue to read the replica from the device, up to `max_bytes` or the end of a pass."""
+        log = self._get_log()
+        if not (scrubs := self._scrubs):
+            scrubs[LOG_NAME] = log.verify_records()
+            scrubs |= {name: self._scrub_file(file) for name, file in self._files.items()}
+
+        def continue_pass() -> None:
+            remaining_bytes = max_bytes
+            while scrubs and remaining_bytes > 0:
+                name, sizes = next(iter(scrubs.items()))
+                if (byte_count := next(sizes, None)) is None:
+                    del scrubs[name]
+                remaining_bytes -= byte_count or 0
+
+        self._read_log(continue_pass)
+
+    def list_damaged_files(self) -> list[StoredFile]:
+        return [file for file in self._files.values() if file.damage]
+
+    def repair_file(self, file: StoredFile, replacement: StoredFile | None) -> None:
+        """Put `replacement` in the place of `file`. Without one, read `file` itself again."""
+        if (own := self._files.get(file.ref.name)) is not file or self._log is None:
+            return
+        if replacement is None:
+            try:
+                deque(read_verified_blocks(replacement := own, is_uncached=True), 0)
+            except CorruptDataError:
+                return
+        elif replacement.ref != file.ref:
+            raise ValueError(f"replacement.ref must be {file.ref}, got {replacement.ref}")
+        stored = self._file_store.add_to_directory(replacement, self._directory, list)
+        self._file_system.sync_directory(self._directory)
+        self._file_store.unstage_file(stored)
+        own.adopt_content(stored)
+        own.damage = None
+        self._scrubs.pop(own.ref.name, None)
 
     def check_files(self) -> None:
-        if self._log is not None:
-            with suppress(CorruptDataError):  # Another operation has reported it.
-                self._write_log(lambda _: None)
+        with self._lock:
+            try:
+                if self._log is not None:
+                    self._check_paths(self._log, is_thorough=True)
+            except Exception:
+                self._log = None
+                raise
 
-    def count_bytes(self) -> int:
-        """Return the size of the open replica, without a snapshot that is being written."""
-        with self._log_lock:
-            paths = map(Path, self._files if self._log or self._corruption else ())
-            return sum(status.st_size for status in map(files.find_status, paths) if status)
-
-    def count_checkpoint_bytes(self) -> int:
-        """Return the size of the snapshot that a checkpoint is writing, or is about to delete."""
-        byte_count = 0
-        with self._log_lock, suppress(OSError):  # The snapshot thread renames and deletes it.
-            for path in files.list_paths(self._directory, "snapshot-*") if self._log else ():
-                if str(path) not in self._files:
-                    byte_count += path.stat().st_size
-        return byte_count
+    def count_bytes(self) -> tuple[int, int]:
+        """Return the size of the open replica, and that of the files that may become part of it."""
+        file_system = self._file_system
+        sizes = measure_files(file_system, self._file_store.staging_directory)
+        if self._log is None and self._corruption is None:
+            return 0, sum(sizes.values())
+        sizes |= measure_files(file_system, self._directory)
+        log_status = file_system.find_status(f"{self._directory}/{LOG_NAME}")
+        replica_bytes = sum(file.ref.byte_count for file in self._files.values())
+        replica_bytes += log_status.byte_count if log_status else 0
+        return replica_bytes, max(0, sum(sizes.values()) - replica_bytes)
 
     def delete(self) -> None:
         self.close()
         if directory := self._delete_obsolete_replicas():
-            target = files.get_temporary_path(directory)
-            retry_without_descriptors(lambda: files.rename_path(directory, target))
-            self._delete_obsolete_replicas()
+            self._delete_copy(directory)
 
     def quarantine(self) -> None:
         self.close()
         if directory := self._delete_obsolete_replicas():
-            target = self._find_next_path(_QUARANTINE_PREFIX)
-            retry_without_descriptors(lambda: files.rename_path(directory, target))
+            rename_durably(self._file_system, directory, self._find_next_path(_QUARANTINE_PREFIX))
+
+    def save_quarantined(self, stored: StoredReplica) -> None:
+        self._write_copy(_QUARANTINE_PREFIX, stored)
 
     def list_quarantined(self) -> list[str]:
-        paths = retry_without_descriptors(
-            lambda: files.list_numbered_paths(self._data_directory, _QUARANTINE_PREFIX)
-        )
-        return [path.name for path in paths]
+        return [path.rpartition("/")[2] for path in self._list_directories(_QUARANTINE_PREFIX)]
 
     def load_quarantined(self, name: str) -> StoredReplica:
-        with closing(ReplicaStore(self._data_directory)) as store:
-            return store._load_directory(self._data_directory / name)
+        """Verify every byte: nothing repairs such a copy, so a recovery must not rely on it."""
+        directory = f"{self._data_directory}/{name}"
+        if is_legacy_copy(self._file_system, directory):
+            stored = read_legacy_copy(self._file_system, directory)
+            deque(stored.snapshot.chunks, 0)
+            return stored
+        stored, _, files = self._read_copy(directory, is_writable=False)
+        for file in files.values():
+            try:
+                deque(read_verified_blocks(file), 0)
+            except CorruptDataError as error:
+                if isinstance(error.__cause__, OSError):  # The copy may be intact.
+                    raise error.__cause__ from None
+                raise
+        return stored
 
     def delete_quarantined(self, name: str) -> None:
-        retry_without_descriptors(lambda: shutil.rmtree(self._data_directory / name))
+        self._delete_copy(f"{self._data_directory}/{name}")
 
     def close(self) -> None:
         log, self._log, self._corruption = self._log, None, None
-        if log is not None:
-            log.close()
+        self._files, self._scrubs = {}, {}
+        with contextlib.suppress(OSError):  # It only lets the next start detect more damage.
+            if log is not None:
+                log.finish()
 
-    def _open_replica(self, directory: Path, read_log: Callable[[Path, LogFile], T]) -> T:
-        path = directory / LOG_NAME
-        if not files.path_exists(path):
-            raise CorruptDataError(f"{path} is missing")
+    def _convert_copy(
+        self, directory: str, convert: Converter, before_commit: Callable[[], None]
+    ) -> None:
+        stored = read_legacy_copy(self._file_system, directory)
+        content = convert(stored.snapshot.chunks, self._file_store)
+        stored = dataclasses.replace(stored, snapshot=Snapshot(stored.snapshot.point, *content))
+        self._write_copy(_REPLICA_PREFIX, stored, before_commit)
 
-        def open_log() -> T:
-            log = LogFile(path)
-            try:
-                result = read_log(directory, log)
-                # The WAL may be new, and SQLite ignores a failure to sync its directory.
-                files.sync_directory(directory)
-                paths = [path, directory / _WAL_NAME, directory / log.trailer.snapshot.name]
-                self._files = {str(each): each.stat() for each in paths}
-            except Exception as error:
-                log.close()
-                if _is_corruption(error, path):
-                    raise CorruptDataError(f"{path} is damaged: {error}") from error
-                raise
-            self._log, self._directory = log, directory
-            return result
+    def _read_copy(
+        self, directory: str, *, is_writable: bool
+    ) -> tuple[StoredReplica, LogFile, dict[str, DiskFile]]:
+        path = f"{directory}/{LOG_NAME}"
+        log, entries = LogFile.open(self._file_system, path, is_writable=is_writable)
+        header = log.header
+        files = {ref.name: self._file_store.open_file(directory, ref) for ref in header.files}
+        chunks = _StoredChunks(log, self._data_directory)
+        snapshot = Snapshot(header.point, chunks, [files[ref.name] for ref in header.files])
+        return StoredReplica(header.identity, log.hard_state, snapshot, entries), log, files
 
-        return retry_without_descriptors(open_log, directory)
+    def _write_copy(
+        self, prefix: str, stored: StoredReplica, before_commit: Callable[[], None] = lambda: None
+    ) -> tuple[str, LogFile, dict[str, DiskFile]]:
+        file_system, directory = self._file_system, self._find_next_path(prefix)
+        snapshot = stored.snapshot
+        with use_temporary_path(file_system, directory) as temporary_directory:
+            file_system.create_directory(temporary_directory)
+            files = self._add_files(snapshot, temporary_directory, {})
+            header = LogHeader(stored.identity, 1, snapshot.point, _list_refs(snapshot))
+            path = f"{temporary_directory}/{LOG_NAME}"
+            log = LogFile.create(file_system, path, header, snapshot.chunks)
+            log.add_entries(stored.hard_state, stored.entries)
+            log.finish()
+            file_system.sync_directory(temporary_directory)
+            before_commit()
+            rename_durably(file_system, temporary_directory, directory)
+        log.path = f"{directory}/{LOG_NAME}"
+        return directory, log, files
 
-    def _get_trailer(self) -> Trailer:
-        """Also checks that the files are at their paths."""
-        return self._write_log(lambda log: log.trailer)
+    def _add_files(
+        self, snapshot: Snapshot, directory: str, present: dict[str, DiskFile]
+    ) -> dict[str, DiskFile]:
+        """Give `directory` the files of `snapshot`, of which it may already have `present`."""
+
+        def list_sources() -> list[str]:
+            return [path for prefix in COPY_PREFIXES for path in self._list_directories(prefix)]
+
+        files: dict[str, DiskFile] = {}
+        for file in snapshot.files:
+            if (name := file.ref.name) in files:
+                continue
+            known = present.get(name)
+            if known is not None and (known is file or not isinstance(file, DiskFile)):
+                files[name] = known
+            else:
+                files[name] = self._file_store.add_to_directory(file, directory, list_sources)
+        return files
+
+    def _replace_log(self, old: LogFile, snapshot: Snapshot, keep_later_entries: bool) -> None:
+        file_system, directory = self._file_system, self._directory
+        files = self._add_files(snapshot, directory, self._files)
+        if any(file is not self._files.get(name) for name, file in files.items()):
+            file_system.sync_directory(directory)
+        header = LogHeader(
+            old.header.identity, old.header.number + 1, snapshot.point, _list_refs(snapshot)
+        )
+        with use_temporary_path(file_system, old.path) as temporary_path:
+            new = LogFile.create(file_system, temporary_path, header, snapshot.chunks)
+            with self._lock:
+                offset = old.find_offset(snapshot.point.index + 1)
+
+            def copy_new_appends() -> None:
+                nonlocal offset
+                start, offset = offset, old.length
+                if keep_later_entries:
+                    new.copy_appends(old, start, offset)
+
+            for _ in range(_MAX_COPY_PASSES):
+                if new.length + old.length - offset <= _MAX_LOCKED_COPY_BYTES:
+                    break
+                self._read_log(copy_new_appends)
+                new.sync()
+                if old.length - offset <= _MAX_LOCKED_COPY_BYTES:
+                    break
+            with self._lock:
+                self._get_log()
+                self._read_log(copy_new_appends)
+                new.add_entries(old.hard_state, ())
+                new.finish()
+                self._log = None  # Until the rename is durable, neither log may take an append.
+                rename_durably(file_system, temporary_path, old.path)
+                new.path = old.path
+                self._set_replica(directory, new, files, snapshot.files)
+
+    def _set_replica(
+        self, directory: str, log: LogFile, files: dict[str, DiskFile], used: Sequence[StoredFile]
+    ) -> None:
+        """`used` are the objects that the state reads from, and that report damage."""
+        for file in used:
+            if isinstance(file, DiskFile) and (stored := files[file.ref.name]) is not file:
+                file.adopt_content(stored)
+                files[file.ref.name] = file
+        self._scrubs = {
+            name: sizes
+            for name, sizes in self._scrubs.items()
+            if name in files and files[name] is self._files.get(name)
+        }
+        self._directory, self._log, self._files = directory, log, files
+        self._checked_change_time = None
+        for file in files.values():
+            self._file_store.unstage_file(file)
+
+    def _delete_unnamed_files(self) -> None:
+        for name in self._file_system.list_names(self._directory):
+            if name.endswith((".file", TEMPORARY_SUFFIX)) and name not in self._files:
+                self._file_system.delete_file(f"{self._directory}/{name}")
 
     def _get_log(self) -> LogFile:
         if self._corruption:
@@ -286,102 +352,91 @@ class ReplicaStore:
             )
         return log
 
-    def _write_log(self, operation: Callable[[LogFile], T]) -> T:
-        with self._log_lock:
-            log = self._get_log()
-            try:
-                result = operation(log)
-                # The sync of a deleted file succeeds, but is no copy.
-                for path, status in self._files.items():
-                    if not files.is_file_at_path(status, path):
-                        raise DiskFailedError(
-                            f"{path} was deleted, replaced or unmounted; restore its volume, "
-                            "and restart the peer"
-                        )
-            except Exception as error:
-                # After a failed fsync, a later one may succeed without writing the lost pages.
-                self.close()
-                if _is_corruption(error, log_path := self._directory / LOG_NAME):
-                    self._corruption = CorruptDataError(f"{log_path} is damaged: {error}")
-                    raise self._corruption from error
-                if _is_out_of_space(error):
-                    self._check_closed_replica()
-                raise
-            return result
-
-    def _check_closed_replica(self) -> None:
-        """Raise if `load` would find damage. By then, the intact copy in memory would be gone."""
-
-        def read_files(directory: Path, log: LogFile) -> None:
-            deque(log.iterate_entries(), 0)
-            member_id = log.trailer.identity.member_id
-            deque(read_snapshot_payloads(directory, member_id, log.trailer.snapshot), 0)
-
+    def _read_log(self, operation: Callable[[], object]) -> None:
+        """Run `operation`, and close the log if it finds damage."""
         try:
-            with suppress(OSError, sqlite3.Error):  # The failed write has the better message.
-                self._open_replica(self._directory, read_files)
-            self.close()
+            operation()
         except CorruptDataError as error:
-            self._corruption = error
+            self._corruption, self._log = error, None
             raise
 
-    def _find_next_path(self, prefix: str) -> Path:
-        return retry_without_descriptors(
-            lambda: files.get_next_numbered_path(self._data_directory, prefix)
-        )
+    def _scrub_file(self, file: DiskFile) -> Iterator[int]:
+        """Yield the size of each block that was read. `file.damage` has the result."""
+        with contextlib.suppress(CorruptDataError):
+            yield from map(len, read_verified_blocks(file, is_uncached=True))
+        path = f"{self._directory}/{file.ref.name}"
+        if not is_at_path(self._file_system, file.handle.inode, path):
+            file.report_damage("another file has taken its place")
 
-    def _delete_obsolete_replicas(self) -> Path | None:
+    def _check_closed_log(self, log: LogFile) -> None:
+        """Raise if `load` would find damage. By then, the intact copy in memory would be gone."""
+        with contextlib.suppress(OSError):  # The failed write has the better message.
+            self._read_log(lambda: deque(log.verify_records(), 0))
+
+    def _check_paths(self, log: LogFile, *, is_thorough: bool) -> None:
+        """The sync of a deleted file succeeds, but is no copy."""
+        file_system, directory = self._file_system, self._directory
+        paths = [] if is_at_path(file_system, log.handle.inode, log.path) else [log.path]
+        if self._files and (status := file_system.find_status(directory)):
+            if is_thorough or status.change_time != self._checked_change_time:
+                paths += [
+                    f"{directory}/{name}"
+                    for name in self._files.keys() - set(file_system.list_names(directory))
+                ]
+            if not is_thorough:
+                self._checked_change_time = status.change_time
+        if paths:
+            raise DiskFailedError(
+                f"{min(paths)} was deleted, replaced or unmounted; restore its volume, and restart "
+                "the peer"
+            )
+
+    def _list_directories(self, prefix: str) -> list[str]:
+        """Return the paths named `<prefix>-<number>`, in ascending order of number."""
+        parts = (name.partition("-") for name in self._file_system.list_names(self._data_directory))
+        suffixes = [suffix for start, _, suffix in parts if start == prefix and suffix.isdecimal()]
+        return [f"{self._data_directory}/{prefix}-{each}" for each in sorted(suffixes, key=int)]
+
+    def _find_next_path(self, prefix: str) -> str:
+        numbers = [int(path.rpartition("-")[2]) for path in self._list_directories(prefix)]
+        return f"{self._data_directory}/{prefix}-{max(numbers, default=0) + 1}"
+
+    def _delete_copy(self, directory: str) -> None:
+        with use_temporary_path(self._file_system, directory) as temporary_directory:
+            self._file_system.rename(directory, temporary_directory)
+        self._file_system.sync_directory(self._data_directory)
+        delete_tree(self._file_system, temporary_directory)
+
+    def _delete_obsolete_replicas(self) -> str | None:
         """Return the directory of the current replica."""
-
-        def delete_directories() -> Path | None:
-            for prefix in COPY_PREFIXES:
-                pattern = f"{prefix}-*{files.TEMPORARY_SUFFIX}"
-                for path in files.list_paths(self._data_directory, pattern):
-                    shutil.rmtree(path)
-            directories = files.list_numbered_paths(self._data_directory, _REPLICA_PREFIX)
-            for path in directories[:-1]:
-                files.delete_directory(path)
-            return directories[-1] if directories else None
-
-        return retry_without_descriptors(delete_directories)
-
-
-def _drop_cached_pages(path: Path) -> None:
-    """Make the next read of the synced file `path` come from the device."""
-    with path.open("rb") as file:
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        names = self._file_system.list_names(self._data_directory)
+        obsolete_names = [
+            name
+            for name in names
+            if name.partition("-")[0] in COPY_PREFIXES and name.endswith(TEMPORARY_SUFFIX)
+        ]
+        directories = self._list_directories(_REPLICA_PREFIX)
+        if obsolete_names or len(directories) > 1:
+            # A power loss must not undo the rename that has made them obsolete.
+            self._file_system.sync_directory(self._data_directory)
+        for name in obsolete_names:
+            delete_tree(self._file_system, f"{self._data_directory}/{name}")
+        for directory in directories[:-1]:
+            self._delete_copy(directory)
+        return directories[-1] if directories else None
 
 
-def _read_log_files(directory: Path) -> None:
-    for path in files.list_paths(directory, f"{LOG_NAME}*"):
-        path.read_bytes()
+class _StoredChunks:
+    """The chunks of a log file. Each iteration reads and verifies one at a time."""
+
+    def __init__(self, log: LogFile, data_directory: str) -> None:
+        self._log = log
+        self._data_directory = data_directory
+
+    def __iter__(self) -> Iterator[bytes]:
+        with translate_errors(self._data_directory):
+            yield from self._log.read_chunks()
 
 
-def _read_replica(directory: Path, log: LogFile) -> StoredReplica:
-    entries = log.load_entries()
-    trailer = log.trailer
-    snapshot = read_snapshot(directory, trailer.identity.member_id, trailer.snapshot)
-    log.checkpoint_wal()  # The last commit may have been written but not synced.
-    delete_other_snapshots(directory, trailer.snapshot)
-    return StoredReplica(trailer.identity, trailer.hard_state, snapshot, entries)
-
-
-def _is_out_of_space(error: Exception) -> bool:
-    if isinstance(error, OSError):
-        return files.is_out_of_space(error)
-    # SQLite reports an exceeded quota, or a lack of space in a sync, as an I/O error.
-    codes = sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE, sqlite3.SQLITE_IOERR_FSYNC
-    return getattr(error, "sqlite_errorcode", 0) in codes
-
-
-def _is_corruption(error: Exception, path: Path) -> bool:
-    if not isinstance(error, sqlite3.Error):
-        return isinstance(error, UnicodeDecodeError)  # SQLite's message quotes a damaged schema.
-    extended_code = getattr(error, "sqlite_errorcode", 0)
-    if extended_code == sqlite3.SQLITE_IOERR_SHORT_READ:
-        return True  # Newer SQLite versions report this for an overflow page past the file's end.
-    code = extended_code & 0xFF
-    if code == sqlite3.SQLITE_READONLY:
-        # With write permission, the cause is a damaged version byte in the file header.
-        return all(os.access(file, os.W_OK) for file in [path.parent, *path.parent.iterdir()])
-    return code not in _ENVIRONMENT_ERROR_CODES
+def _list_refs(snapshot: Snapshot) -> tuple[FileRef, ...]:
+    return tuple(file.ref for file in snapshot.files)

@@ -14,7 +14,7 @@ from urllib.parse import quote
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.runtime import files
 from topicring.runtime.host import is_on_tmpfs, read_boot_id
-from topicring.storage.errors import CorruptDataError
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.storage.records import decode_record, encode_record
 
 logger = logging.getLogger(__name__)
@@ -54,7 +54,7 @@ class WatermarkFile:
         self._label = f"watermark of boot {read_boot_id()}"
         self._descriptor = _open_locked_file(path)
         self._is_deleted = False
-        self.was_taken = False  # The owner resets it once it has stopped using its member id.
+        self._was_taken = False
 
     def read(self) -> bytes | None:
         data = os.pread(self._descriptor, FILE_BYTES, 0)
@@ -72,10 +72,28 @@ class WatermarkFile:
         if os.pwrite(self._descriptor, data, 0) != len(data):
             raise OSError("the write of the watermark was incomplete")
 
+    def check_lock(self) -> None:
+        self._restore_lock()
+        if self._was_taken:
+            raise DiskFailedError(
+                f"the watermark {self.path} was deleted, and another process has since run with "
+                "the same credentials; this one will continue under another member id"
+            )
+
+    def claim_lock(self) -> None:
+        self._restore_lock()
+        self._was_taken = False
+
+    def _restore_lock(self) -> None:
+        try:
+            self.recreate_if_unlinked()
+        except (OSError, PeerRunningError) as error:
+            raise DiskFailedError(f"cannot create the deleted watermark again: {error}") from error
+
     def recreate_if_unlinked(self) -> None:
         """Create and lock the file again, as after logind's RemoveIPC, which also frees the lock.
 
-        If another process has taken the path meanwhile, set `was_taken`, and give up the record.
+        If another process has taken the path meanwhile, set `_was_taken`, and give up the record.
         Raises `PeerRunningError` while that process runs.
         """
         if self._is_deleted or os.fstat(self._descriptor).st_nlink:
@@ -83,15 +101,15 @@ class WatermarkFile:
         try:
             descriptor = _open_locked_file(self.path)
         except PeerRunningError:
-            self.was_taken = True
+            self._was_taken = True
             raise
         except OSError:
             return  # The next call tries again. Meanwhile, another process would get a new id.
         record = os.pread(self._descriptor, FILE_BYTES, 0)
         os.close(self._descriptor)
         self._descriptor = descriptor
-        self.was_taken |= os.fstat(descriptor).st_size > 0
-        if not self.was_taken:
+        self._was_taken |= os.fstat(descriptor).st_size > 0
+        if not self._was_taken:
             os.pwrite(descriptor, record, 0)
         logger.warning(
             "the watermark %s was deleted, and is locked again; if a logout deletes it, set "

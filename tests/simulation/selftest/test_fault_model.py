@@ -3,7 +3,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.support.simulation.disk import DiskImage
 from tests.support.simulation.fault_model import FaultModel
 from topicring.model.ring import Member, PeerInfo
 from topicring.protocol.raft_state import Configuration, Entry, HardState, SnapshotPoint
@@ -26,7 +25,7 @@ class Group:
 def create_node(index):
     snapshot = Snapshot(SnapshotPoint(1, 1, Configuration(1, ())), ())
     replica = StoredReplica(Identity(1, 1, index), HardState(), snapshot, [])
-    drive = SimpleNamespace(image=DiskImage(replica))
+    drive = SimpleNamespace(image=SimpleNamespace(replica=replica))
     host = SimpleNamespace(boot_id="", is_powered=True)
     return SimpleNamespace(
         trusts_disk=False,
@@ -100,7 +99,7 @@ def test_learner_stops_counting_once_its_promotion_cannot_be_pending():
 def test_lost_disk_counts_under_a_new_id_until_it_has_a_copy():
     group = Group(4)
     assert group.model.admit_damage(group.nodes[:1], is_loss=True)
-    image, group.nodes[0].drive.image = group.nodes[0].drive.image, DiskImage(None)
+    image, group.nodes[0].drive.image = group.nodes[0].drive.image, SimpleNamespace(replica=None)
     group.nodes[0].stored_identity = None
     group.apply_configuration([10, 1, 2, 3])
     assert not group.model.admit_damage(group.nodes[1:3], is_loss=True)
@@ -132,6 +131,6 @@ def test_lost_disk_counts_while_its_peer_has_only_the_copy_of_another_group():
     group = Group(5)
     assert group.model.admit_damage(group.nodes[:1], is_loss=True)
     drive = group.nodes[0].drive
-    drive.image = DiskImage(replace(drive.image.replica, identity=Identity(1, 2, 20)))
+    drive.image = SimpleNamespace(replica=replace(drive.image.replica, identity=Identity(1, 2, 20)))
     group.apply_configuration([10, 1, 2, 3, 4])
     assert not group.model.admit_damage(group.nodes[1:3], is_loss=True)

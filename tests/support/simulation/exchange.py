@@ -200,7 +200,7 @@ class Exchange:
 
     def _get_member_addresses(self, excluded):
         nodes = self.nodes.values()
-        return [node.address for node in nodes if node.drive.image.replica and node is not excluded]
+        return [node.address for node in nodes if node.drive.has_replica and node is not excluded]
 
     def create_node(self, host=None):
         index, scenario = next(self._node_indices), self.scenario

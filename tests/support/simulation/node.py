@@ -155,18 +155,9 @@ class Node:
         )
 
     async def _run_peer(self):
-        peer = Peer(
-            SimulatedRuntime(self.process),
-            self.network,
-            SimulatedDisk(self.drive, self.process),
-            self._exchange.manifest,
-            self.info,
-            self.seeds,
-            read_policy=self.read_policy,
-            trusts_disk=self.trusts_disk,
-        )
-        self.process.after_callback = _create_observer(peer, self._exchange.monitor)
         try:
+            peer = self._create_peer()
+            self.process.after_callback = _create_observer(peer, self._exchange.monitor)
             await peer.start()
         except DiskFailedError as error:
             logger.info("exit during start: %r", error)
@@ -176,6 +167,18 @@ class Node:
         self._exchange.counters["fatal_exits"] += 1
         self._exchange.scheduler.call_later(_SUPERVISOR_RESTART_DELAY, self.start)
         self.kill()
+
+    def _create_peer(self):
+        return Peer(
+            SimulatedRuntime(self.process),
+            self.network,
+            SimulatedDisk(self.drive, self.process),
+            self._exchange.manifest,
+            self.info,
+            self.seeds,
+            read_policy=self.read_policy,
+            trusts_disk=self.trusts_disk,
+        )
 
     async def _stop_peer(self):
         peer, self.peer = self.peer, None

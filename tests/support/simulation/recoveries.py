@@ -47,7 +47,7 @@ async def run_recovery_fault(exchange, workload):
         # After `--keep`, copies stay in quarantine until the operators move them elsewhere. The
         # disk limits have no room for them.
         for node in exchange.nodes.values():
-            node.drive.update_image(quarantined=())
+            node.drive.delete_copies("quarantine")
         await wait_for_free_reserves(exchange)
 
 

@@ -154,7 +154,7 @@ async def test_member_without_seeds_or_valid_saved_state_finds_the_ring(ring):
     await ring.start()
     node = get_follower(ring, 0)
     node.process.kill()
-    node.drive.update_image(values={STATE_NAME: b"\xc1"})
+    node.drive.set_values({STATE_NAME: b"\xc1"})
     await node.start()
     await asyncio.sleep(10)
     ring.publish_load(0, query_rate=900.0)

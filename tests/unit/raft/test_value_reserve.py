@@ -4,7 +4,7 @@ import pytest
 
 from topicring.runtime import files
 from topicring.storage.errors import DiskFailedError
-from topicring.storage.sqlite_disk import SqliteDisk
+from topicring.storage.system_disk import SystemDisk
 
 
 @pytest.mark.parametrize("has_failed_probe", [False, True])
@@ -19,7 +19,7 @@ async def test_values_are_stored_on_a_full_disk(tmp_path, monkeypatch, has_faile
             raise OSError(errno.ENOSPC, "No space left on device")
         write_file(path, chunks)
 
-    disk = SqliteDisk(directory, tmp_path / "watermark")
+    disk = SystemDisk(directory, tmp_path / "watermark")
     try:
         await disk.write_value("example", b"old")
         capacity_bytes = measure_usage()

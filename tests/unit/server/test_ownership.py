@@ -4,14 +4,14 @@ import pytest
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
 from topicring.server.ownership import claim_data_directory
-from topicring.storage.sqlite_disk import SqliteDisk
+from topicring.storage.system_disk import SystemDisk
 from topicring.trust.authority import Authority
 
 
 @pytest.mark.parametrize("change", [{"name": "bergen"}, {"manifest": Manifest(exchange_id="b")}])
 async def test_data_directory_accepts_only_renewed_credentials(tmp_path, change):
     async def open_directory(credentials):
-        disk = SqliteDisk(tmp_path / "data", tmp_path / "watermark")
+        disk = SystemDisk(tmp_path / "data", tmp_path / "watermark")
         try:
             await claim_data_directory(disk, tmp_path / "data", credentials)
         finally:

@@ -19,7 +19,7 @@ from topicring.protocol.raft_state import Entry, HardState
 from topicring.storage import records
 from topicring.storage.disk import Identity
 from topicring.storage.errors import DiskFailedError, UnsupportedFormatError
-from topicring.storage.sqlite_disk import DirectoryLockedError, SqliteDisk
+from topicring.storage.system_disk import DirectoryLockedError, SystemDisk
 
 
 @pytest.fixture
@@ -142,19 +142,19 @@ async def test_values_and_watermark_persist_and_read_as_absent_if_damaged(tmp_pa
 
 async def test_data_directory_is_locked(disk, tmp_path):
     with pytest.raises(DirectoryLockedError, match="in use"):
-        SqliteDisk(tmp_path / "data", tmp_path / "other")
+        SystemDisk(tmp_path / "data", tmp_path / "other")
 
 
 async def test_newer_format_is_refused_and_not_called_corrupt(tmp_path, monkeypatch):
     next_version = records.FORMAT_VERSION + 1
     with monkeypatch.context() as patch:
         patch.setattr(records, "RECORD_VERSION", next_version)
-        patch.setattr("topicring.storage.sqlite_disk.FORMAT_VERSION", next_version)
+        patch.setattr("topicring.storage.system_disk.FORMAT_VERSION", next_version)
         patch.setattr(records, "FORMAT_VERSION", next_version)
         async with open_disk(tmp_path) as disk:
             await create_replica(disk)
     with pytest.raises(UnsupportedFormatError, match=f"version {next_version}"):
-        SqliteDisk(tmp_path / "data", tmp_path / "watermark")
+        SystemDisk(tmp_path / "data", tmp_path / "watermark")
     (tmp_path / "data/format.value").unlink()
     async with open_disk(tmp_path) as disk:
         with pytest.raises(UnsupportedFormatError, match=f"version {next_version}"):
@@ -170,7 +170,7 @@ async def test_large_entries_are_stored_compressed(disk, tmp_path):
 
 
 async def test_snapshot_is_saved_while_no_thread_can_start(tmp_path):
-    disk = SqliteDisk(tmp_path / "data", tmp_path / "watermark")
+    disk = SystemDisk(tmp_path / "data", tmp_path / "watermark")
     hard_state, _, entries = await create_replica(disk)
     with mock.patch("threading.Thread.start", side_effect=RuntimeError("can't start new thread")):
         async with asyncio.timeout(30):

@@ -7,7 +7,7 @@ import pytest
 
 from topicring.runtime import files
 from topicring.storage.errors import DiskFailedError
-from topicring.storage.sqlite_disk import SqliteDisk
+from topicring.storage.system_disk import SystemDisk
 
 
 @pytest.mark.parametrize("file_name", ["probe.value", "probe.value.tmp"])
@@ -15,7 +15,7 @@ async def test_file_of_an_interrupted_probe_is_deleted_at_the_start(tmp_path, fi
     directory = tmp_path / "data"
     directory.mkdir()
     (directory / file_name).write_bytes(bytes(2 << 20))
-    disk = SqliteDisk(directory, tmp_path / "watermark", max_bytes=2 << 20)
+    disk = SystemDisk(directory, tmp_path / "watermark", max_bytes=2 << 20)
     try:
         assert not (await disk.measure_space()).is_over_limit
     finally:
@@ -29,7 +29,7 @@ async def test_probe_leaves_no_file_after_success_or_failure(tmp_path):
         write_file(path, chunks)
         raise OSError(errno.EIO, "cannot sync the directory")
 
-    disk = SqliteDisk(directory, tmp_path / "watermark")
+    disk = SystemDisk(directory, tmp_path / "watermark")
     try:
         await disk.probe_space(2 << 20)
         assert not list(directory.glob("probe*"))

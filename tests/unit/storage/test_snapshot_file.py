@@ -1,12 +1,12 @@
 import errno
 
 import pytest
+from topicring.storage.file_descriptors import retry_without_descriptors
 
 from topicring.protocol.raft_state import Configuration, SnapshotPoint
+from topicring.storage.chunk_stream import write_snapshot
 from topicring.storage.disk import Snapshot
 from topicring.storage.errors import DiskFailedError
-from topicring.storage.file_descriptors import retry_without_descriptors
-from topicring.storage.snapshot_file import write_snapshot
 
 
 def test_write_is_not_repeated_with_partly_consumed_chunks(tmp_path):

@@ -15,7 +15,7 @@ from topicring.raft.driver import watermark as member_watermark
 from topicring.raft.driver.startup import load_replica
 from topicring.storage import records, watermark
 from topicring.storage.errors import DiskFailedError
-from topicring.storage.sqlite_disk import SqliteDisk
+from topicring.storage.system_disk import SystemDisk
 from topicring.storage.watermark import PeerRunningError, WatermarkFile
 
 SAMPLE = Path(__file__).parents[2] / "compatibility/samples/version-1-release-0.3.0"
@@ -33,8 +33,8 @@ async def test_second_process_of_a_peer_is_refused_whatever_its_directory(tmp_pa
     async with open_disk(tmp_path) as disk:
         disk.write_watermark(b"first")
         with pytest.raises(PeerRunningError, match="same credentials"):
-            SqliteDisk(tmp_path / "clone", tmp_path / "watermark")
-    disk = SqliteDisk(tmp_path / "clone", tmp_path / "watermark")
+            SystemDisk(tmp_path / "clone", tmp_path / "watermark")
+    disk = SystemDisk(tmp_path / "clone", tmp_path / "watermark")
     assert disk.read_watermark() == b"first"
     await disk.close()
 
@@ -86,7 +86,7 @@ async def test_first_start_after_release_0_3_adopts_no_id_and_locks_that_release
     assert (await start_member(tmp_path, 3)).id_origin is IdOrigin.START
     monkeypatch.setattr(records, "FORMAT_VERSION", 1)
     with pytest.raises(records.UnsupportedFormatError):
-        SqliteDisk(tmp_path / "data", tmp_path / "watermark")
+        SystemDisk(tmp_path / "data", tmp_path / "watermark")
 
 
 @pytest.mark.parametrize("clock_step", [-3600, 0])
@@ -112,7 +112,7 @@ async def test_original_directory_of_release_0_3_is_outdated_by_its_upgraded_cop
 @pytest.mark.parametrize("event", ["write", "idle check", "stop"])
 async def test_unlinked_watermark_is_created_and_locked_again(tmp_path, event):
     path = tmp_path / "run/watermark"
-    disk = SqliteDisk(tmp_path / "data", path)
+    disk = SystemDisk(tmp_path / "data", path)
     disk.write_watermark(b"record")
     shutil.rmtree(path.parent)
     if event == "write":

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from collections import deque
+from functools import partial
 
 import msgspec
 
@@ -26,9 +27,9 @@ from topicring.raft.driver.transfer import (
 )
 from topicring.runtime.diagnostics import ActiveWarning, format_bytes
 from topicring.runtime.environment import Runtime
-from topicring.storage.disk import Disk, Snapshot, Spool
+from topicring.storage.chunk_stream import ChunkStream
+from topicring.storage.disk import Disk, Snapshot
 from topicring.storage.errors import DiskFailedError
-from topicring.storage.snapshot_file import ChunkFile
 
 logger = logging.getLogger(__name__)
 
@@ -67,11 +68,11 @@ class SnapshotDownloader:
         self._stall_timeout = MIN_STALL_TIMEOUT
         self._failing_since = math.inf
 
-    async def download_snapshot(self, spool: Spool, replaced_memory_bytes: int) -> Snapshot | None:
-        """Make one attempt. The chunks are read from `spool`, and may be iterated repeatedly."""
+    async def download_snapshot(self, replaced_memory_bytes: int) -> Snapshot | None:
+        """Make one attempt. The chunks are read from a temporary file."""
         await self._wait_after_crashes()
         try:
-            return await self._fetch_snapshot(spool, replaced_memory_bytes)
+            return await self._fetch_snapshot(replaced_memory_bytes)
         except DiskFailedError:
             raise
         except TopicringError as error:
@@ -101,7 +102,7 @@ class SnapshotDownloader:
         if self._installs and self._installs.count:
             await self._save_installs(_UnfinishedInstalls())
 
-    async def _fetch_snapshot(self, spool: Spool, replaced_memory_bytes: int) -> Snapshot | None:
+    async def _fetch_snapshot(self, replaced_memory_bytes: int) -> Snapshot | None:
         identity, endpoint = self._messenger.identity, self._messenger.endpoint
         space = await self._disk.measure_space()
         memory_bytes = self._runtime.measure_available_memory()
@@ -152,19 +153,18 @@ class SnapshotDownloader:
             max_bytes=MIN_PART_BYTES,
         )
         peer = self._messenger.get_peer(source.id) or source.peer
-        snapshot = await self._receive_parts(spool, peer, first_request)
+        snapshot = await self._receive_parts(peer, first_request)
         if self._installs and reply.size.memory_bytes >= MIN_RECORDED_MEMORY_BYTES:
             await self._save_installs(_UnfinishedInstalls(self._installs.count + 1, memory_bytes))
         return snapshot
 
-    async def _receive_parts(
-        self, spool: Spool, source: PeerInfo, request: TransferPartRequest
-    ) -> Snapshot:
+    async def _receive_parts(self, source: PeerInfo, request: TransferPartRequest) -> Snapshot:
         runtime, endpoint = self._runtime, self._messenger.endpoint
+        writer = await runtime.run_in_worker(self._disk.files.create_file)
         started_at, byte_count = runtime.get_time(), 0
         try:
             async for part in fetch_parts(runtime, endpoint, source, request, self._stall_timeout):
-                await spool.append(part.data)
+                await runtime.run_in_worker(partial(writer.write, part.data))
                 byte_count += len(part.data)
                 if (elapsed := runtime.get_time() - started_at) >= _WARNING_DELAY:
                     self.warning.set(
@@ -179,7 +179,7 @@ class SnapshotDownloader:
         finally:
             endpoint.send(source, END_TRANSFER, request)
         label = format_transfer_label(request.transfer_id)
-        return Snapshot(part.point, ChunkFile(label, spool.read_at, byte_count))
+        return Snapshot(part.point, ChunkStream(label, writer.finish().read_at, byte_count))
 
     def _get_peer(self, member_id: MemberId) -> PeerInfo:
         if (peer := self._messenger.get_peer(member_id)) is None:

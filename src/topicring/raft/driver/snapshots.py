@@ -4,7 +4,6 @@ import asyncio
 import logging
 import math
 import random
-from contextlib import closing
 
 from topicring.raft.core.forks import ForkGuard
 from topicring.raft.core.node import Node
@@ -149,16 +148,17 @@ class SnapshotManager:
 
     async def _fetch_state(self) -> None:
         local = self._node.local
-        with closing(await self._disk.open_spool()) as spool:
-            leadership = local.term, local.leader_id
-            memory_bytes = self._applier.machine.estimate_size().memory_bytes
-            if (snapshot := await self.downloader.download_snapshot(spool, memory_bytes)) is None:
-                return
-            try:
-                state = await self._decode_state(snapshot)
-            except CorruptDataError as error:
-                await self.downloader.handle_failure(error)
-                return
+        leadership = local.term, local.leader_id
+        memory_bytes = self._applier.machine.estimate_size().memory_bytes
+        if (snapshot := await self.downloader.download_snapshot(memory_bytes)) is None:
+            return
+        try:
+            state = await self._decode_state(snapshot)
+        except CorruptDataError as error:
+            await self.downloader.handle_failure(error)
+            return
+        snapshot = Snapshot(snapshot.point, ())
+        await self._disk.free_files()
         if barrier := self._writer.barrier(state):
             await barrier
         while local.leader_id is None:
@@ -171,7 +171,7 @@ class SnapshotManager:
             local.leader_id, snapshot.point.configuration
         )
         if is_current and self._node.begin_install(snapshot.point, local.term):
-            # The spool is closed, so this needs no more room than a checkpoint.
+            # The received stream is deleted, so this needs no more room than a checkpoint.
             point, machine = snapshot.point, self._applier.machine
             await self._writer.replace_log(lambda: Snapshot(point, machine.encode_state(state)))
             self._node.finish_install(snapshot.point, self._runtime.get_time())

@@ -30,8 +30,8 @@ from topicring.raft.core.leader import Leader
 from topicring.raft.core.node import Node
 from topicring.raft.driver.applier import Applier
 from topicring.runtime.environment import Runtime
+from topicring.storage.chunk_stream import encode_chunks
 from topicring.storage.disk import Snapshot
-from topicring.storage.snapshot_file import encode_chunks
 from topicring.transport.endpoint import Endpoint
 
 MAX_TRANSFERS = 8
