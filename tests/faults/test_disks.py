@@ -1,18 +1,14 @@
 """Old copies of a disk, lost watermarks, corruption and full disks."""
 
 import asyncio
-import contextlib
 import resource
 import shutil
 import signal
-import sqlite3
 
 import psutil
 import pytest
 
 from tests.support.faults.exchange import get_followers, run_command, wait_until
-
-SQLITE_WRITE_VERSION_OFFSET = 18  # SQLite opens a file read-only if this byte exceeds 2.
 
 
 def delete_watermark(exchange, name):
@@ -26,24 +22,19 @@ def limit_file_size(exchange, name, byte_count):
     resource.prlimit(exchange.get_pid(name), resource.RLIMIT_FSIZE, limits)
 
 
-def flip_middle_bit(data):
-    corrupted = bytearray(data)
-    corrupted[len(data) // 2] ^= 1
-    return corrupted
+def flip_bit(path, share):
+    """Flip the bit at `share` of the file's length, not counting the padding of a log."""
+    data = bytearray(path.read_bytes())
+    data[int(share * len(data.rstrip(b"\0")))] ^= 1
+    path.write_bytes(data)
 
 
 def corrupt_log(data_directory):
-    [path] = data_directory.glob("replica-*/log.sqlite")
-    with contextlib.closing(sqlite3.connect(path)) as database, database:
-        statement = "SELECT position, record FROM log ORDER BY length(record) DESC"
-        position, record = database.execute(statement).fetchall()[0]
-        parameters = flip_middle_bit(record), position
-        database.execute("UPDATE log SET record = ? WHERE position = ?", parameters)
+    flip_bit(*data_directory.glob("replica-*/log"), 0.5)
 
 
 def corrupt_snapshot(data_directory):
-    for path in data_directory.glob("replica-*/snapshot-*"):
-        path.write_bytes(flip_middle_bit(path.read_bytes()))
+    flip_bit(*data_directory.glob("replica-*/log"), 0.1)
 
 
 async def copy_disk(exchange, name, destination):
@@ -108,21 +99,6 @@ async def test_corrupt_log_and_snapshot_are_quarantined_and_fetched_again(start_
         quarantines = list(exchange.get_data_directory(name).glob("quarantine-*"))
         assert len(quarantines) == (name in names), name
     await exchange.verify_promises()
-
-
-async def test_log_whose_header_makes_it_read_only_is_quarantined(start_exchange):
-    exchange = await start_exchange(3)
-    name = exchange.running_names[0]
-    await exchange.kill_peers(name)
-    [path] = exchange.get_data_directory(name).glob("replica-*/log.sqlite")
-    with contextlib.closing(sqlite3.connect(path)) as connection:
-        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")  # The WAL may hold the header too.
-    data = bytearray(path.read_bytes())
-    data[SQLITE_WRITE_VERSION_OFFSET] ^= 4
-    path.write_bytes(data)
-    await exchange.start_peers(name)
-    await exchange.verify_promises()
-    assert len(list(exchange.get_data_directory(name).glob("quarantine-*"))) == 1
 
 
 @pytest.mark.parametrize("role", ["leader", "follower"])

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import resource
 import socket
 import subprocess
@@ -85,8 +86,9 @@ async def test_more_idle_connections_than_file_descriptors(start_exchange):
             address = url.hostname, url.port
             stack.enter_context(await asyncio.to_thread(socket.create_connection, address))
         # Each write needs this peer's disk, and a checkpoint opens new files.
-        snapshots = set(directory.glob("replica-*/snapshot-*"))
-        while set(directory.glob("replica-*/snapshot-*")) & snapshots:
+        [log_path] = directory.glob("replica-*/log")
+        first_log = stack.enter_context(log_path.open("rb"))
+        while os.fstat(first_log.fileno()).st_nlink:
             await exchange.load_vectors([exchange.workload.create_vector() for _ in range(5000)])
         assert (await exchange.fetch_status(name))["ready"]
     assert "disk failed" not in read_log(exchange, name)

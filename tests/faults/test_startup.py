@@ -18,15 +18,15 @@ from topicring.server import process
 process.prepare_process = lambda _: (logging.warning("compiling"), time.sleep(3600))
 main()
 """
-# Each load of the replica raises `error` while `fault_path` exists.
+# Each load of the replica finds no space while `fault_path` exists.
 FAILED_LOAD_SCRIPT = """
-import errno, os, sqlite3
+import errno, os
 from topicring.cli.main import main
 from topicring.storage.replica_store import ReplicaStore
 load = ReplicaStore.load
 def load_or_fail(store):
     if os.path.exists("{fault_path}"):
-        raise {error}
+        raise OSError(errno.ENOSPC, "disk is full")
     return load(store)
 ReplicaStore.load = load_or_fail
 main()
@@ -70,7 +70,7 @@ async def test_recovery_is_refused_while_a_peer_loads_its_kernels(start_exchange
         await run_command("recover", "--data-dir", survivor.data_dir, "--dry-run")
 
 
-@pytest.mark.parametrize("pattern", ["format.value", "owner-v1.value", "replica-*/snapshot-*"])
+@pytest.mark.parametrize("pattern", ["format.value", "owner-v1.value", "replica-*/log"])
 async def test_recovery_is_refused_while_a_peer_cannot_read_its_disk(start_exchange, pattern):
     exchange = await start_exchange(3, has_load=False)
     _, starting, lost = exchange.cluster.peers
@@ -81,17 +81,12 @@ async def test_recovery_is_refused_while_a_peer_cannot_read_its_disk(start_excha
     await check_start_is_retried(exchange, "symbolic links", lambda: saved_path.replace(path))
 
 
-@pytest.mark.parametrize(
-    "error",
-    ["sqlite3.OperationalError('disk is full')", "OSError(errno.ENOSPC, 'disk is full')"],
-    ids=["no bytes", "no inodes"],
-)
-async def test_recovery_is_refused_while_a_peer_waits_for_space(start_exchange, tmp_path, error):
+async def test_recovery_is_refused_while_a_peer_waits_for_space(start_exchange, tmp_path):
     exchange = await start_exchange(3, has_load=False)
     await exchange.kill_peers(*exchange.running_names[1:])
     fault_path = tmp_path / "fault"
     fault_path.touch()
-    program = sys.executable, "-c", FAILED_LOAD_SCRIPT.format(fault_path=fault_path, error=error)
+    program = sys.executable, "-c", FAILED_LOAD_SCRIPT.format(fault_path=fault_path)
     await check_start_is_retried(exchange, "disk is full", fault_path.unlink, program=program)
 
 

@@ -9,11 +9,14 @@ from tests.support.storage import (
     IDENTITY,
     build_entries,
     build_snapshot,
+    create_files,
     create_writer,
     open_disk,
 )
 from topicring.protocol.raft_state import HardState
-from topicring.storage.disk import Snapshot
+from topicring.storage.disk import Snapshot, StoredReplica
+from topicring.storage.file_store import DiskFileStore
+from topicring.storage.os_file_system import OsFileSystem
 from topicring.storage.replica_store import ReplicaStore
 
 MARK_PREFIX = "/acknowledged/"
@@ -35,9 +38,10 @@ async def checkpoint_unsynced_entries(disk):
 
 def restart_after_kill(directory):
     """A process may end between a write and its sync."""
-    store = ReplicaStore(directory)
+    file_system = OsFileSystem()
+    store = ReplicaStore(file_system, DiskFileStore(file_system, str(directory), lambda: None))
     if not os.fork():
-        store.create(IDENTITY, HardState(1), build_snapshot(1))
+        store.create(StoredReplica(IDENTITY, HardState(1), build_snapshot(1), ()))
         store.append(HardState(1), build_entries(2, 3))
         os._exit(0)
     os.wait()
@@ -48,6 +52,9 @@ def restart_after_kill(directory):
 
 
 async def run_writes(directory):
+    def build_snapshot_with_file(index):
+        return build_snapshot(index, files=create_files(disk, b"%d" % index))
+
     async with open_disk(directory) as disk:
         for name, write in [
             ("value", lambda: disk.write_value("name", b"value")),
@@ -56,9 +63,15 @@ async def run_writes(directory):
             ("batch", lambda: disk.append(HardState(1), build_entries(3, 600, size=5000))),
             ("vote", lambda: disk.append(HardState(2, 7), [])),
             ("truncation", lambda: disk.append(HardState(2), build_entries(9, 10, term=2))),
-            ("snapshot", lambda: disk.save_snapshot(build_snapshot(5), keep_later_entries=True)),
-            ("install", lambda: disk.save_snapshot(build_snapshot(50), keep_later_entries=False)),
-            ("replace", lambda: disk.create(IDENTITY, HardState(1), build_snapshot(1))),
+            (
+                "snapshot",
+                lambda: disk.save_snapshot(build_snapshot_with_file(5), keep_later_entries=True),
+            ),
+            (
+                "install",
+                lambda: disk.save_snapshot(build_snapshot_with_file(50), keep_later_entries=False),
+            ),
+            ("replace", lambda: disk.create(IDENTITY, HardState(1), build_snapshot_with_file(1))),
             ("quarantine", disk.quarantine),
             ("writer", lambda: checkpoint_unsynced_entries(disk)),
             ("delete", disk.delete),

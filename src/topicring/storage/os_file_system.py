@@ -1,7 +1,5 @@
 """The `FileSystem` of a real process."""
 
-# ruff: noqa: PTH - each method is one system call on a path that is already a string.
-
 # Each method is one system call on a path that is already a string.
 # ruff: noqa: PTH102, PTH105, PTH106, PTH108, PTH116, PTH208
 

@@ -243,7 +243,7 @@ class ReplicaStore:
         header = log.header
         files = {ref.name: self._file_store.open_file(directory, ref) for ref in header.files}
         chunks = _StoredChunks(log, self._data_directory)
-        snapshot = Snapshot(header.point, chunks, [files[ref.name] for ref in header.files])
+        snapshot = Snapshot(header.point, chunks, tuple(files[ref.name] for ref in header.files))
         return StoredReplica(header.identity, log.hard_state, snapshot, entries), log, files
 
     def _write_copy(

@@ -101,11 +101,10 @@ async def test_hanging_write_takes_effect_only_after_the_drive_resumes(scheduler
 @run_in_simulator
 async def test_full_drive_refuses_growth_and_a_quarantine_frees_no_space(scheduler):
     process, drive, disk = await create_replica(scheduler)
-    replica = drive.image.replica
     drive.capacity_bytes = drive.image.count_bytes()
-    with pytest.raises(DiskFailedError, match="full"):
+    with pytest.raises(DiskFailedError, match="No space"):
         await process.run(append_entries(disk, [Entry(1, 1, b"command")]))
     await process.run(disk.quarantine())
     assert await process.run(disk.load()) is None
-    assert drive.image.quarantined == (replica,)
+    assert drive.image.quarantined == ("quarantine-1",)
     assert drive.image.count_bytes() == drive.capacity_bytes

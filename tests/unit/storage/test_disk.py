@@ -5,12 +5,15 @@ import random
 import threading
 from unittest import mock
 
+import numpy as np
+import psutil
 import pytest
 
 from tests.support.storage import (
     IDENTITY,
     build_entries,
     build_snapshot,
+    create_files,
     create_replica,
     open_disk,
     read_state,
@@ -18,7 +21,9 @@ from tests.support.storage import (
 from topicring.protocol.raft_state import Entry, HardState
 from topicring.storage import records
 from topicring.storage.disk import Identity
-from topicring.storage.errors import DiskFailedError, UnsupportedFormatError
+from topicring.storage.errors import CorruptDataError, DiskFailedError, UnsupportedFormatError
+from topicring.storage.files import MemoryFileStore, write_file
+from topicring.storage.os_file_system import OsFile
 from topicring.storage.system_disk import DirectoryLockedError, SystemDisk
 
 
@@ -81,6 +86,59 @@ async def test_append_overtakes_a_snapshot_but_load_does_not(disk):
     assert await read_state(disk) == expected
 
 
+@pytest.mark.parametrize("operation", ["save_snapshot", "verify_replica"])
+async def test_appends_continue_while_the_log_is_read(disk, monkeypatch, operation):
+    is_started, may_continue, read_at = threading.Event(), threading.Event(), OsFile.read_at
+
+    def read_after_appends(*arguments):
+        is_started.set()
+        assert may_continue.wait(60), "the read blocks appends"
+        return read_at(*arguments)
+
+    hard_state, snapshot, entries = await create_replica(disk)
+    await disk.append(hard_state, build_entries(12, 14, size=1 << 20))
+    monkeypatch.setattr(OsFile, "read_at", read_after_appends)
+    if operation == "save_snapshot":
+        snapshot, entries = build_snapshot(4), entries[3:]
+        reading = asyncio.create_task(disk.save_snapshot(snapshot, keep_later_entries=True))
+    else:
+        reading = asyncio.create_task(disk.verify_replica())
+    await asyncio.to_thread(is_started.wait, 60)
+    later_entries = build_entries(8, 14, term=2, size=200_000)  # They replace some that are read.
+    for entry in later_entries:
+        await disk.append(HardState(2), [entry])
+    may_continue.set()
+    await reading
+    await disk.verify_replica()
+    assert await read_state(disk) == (HardState(2), snapshot, entries[:-4] + later_entries)
+
+
+async def test_checkpoints_and_verifications_leave_no_file_open(disk):
+    await create_replica(disk)
+    descriptor_counts = []
+    for index in range(2, 12):
+        snapshot = build_snapshot(index, files=create_files(disk, b"%d" % index))
+        await disk.save_snapshot(snapshot, keep_later_entries=True)
+        await disk.verify_replica()
+        await disk.free_files()
+        descriptor_counts.append(psutil.Process().num_fds())
+    assert descriptor_counts[-1] <= descriptor_counts[0]
+
+
+async def test_file_is_read_in_every_way(disk):
+    values = np.arange(1 << 20, dtype=np.float32).reshape(-1, 4)
+    file = write_file(disk.files, [b"head", b"", values.data])
+    assert file.ref == write_file(MemoryFileStore(), [b"head" + values.tobytes()]).ref
+    file.prefetch(0, 4)
+    file.read_into(4, (loaded := np.empty_like(values)).data)
+    assert file.read_at(0, 4) == b"head" and np.array_equal(loaded, values)
+    assert file.try_read_at(0, 4) in (b"head", None)  # None without RWF_NOWAIT.
+    assert file.try_read_at(file.ref.byte_count - 1, 2) is None and not file.damage
+    with pytest.raises(CorruptDataError):
+        file.read_at(file.ref.byte_count - 1, 2)
+    assert file.damage
+
+
 async def test_cancelled_appends_take_effect_in_call_order(disk):
     await create_replica(disk)
     tasks = [disk.append(HardState(1), [e]) for e in build_entries(12, 20)]
@@ -101,8 +159,7 @@ async def test_truncation_releases_space(disk, tmp_path):
     await disk.create(IDENTITY, HardState(1), build_snapshot(1))
     await disk.append(HardState(1), build_entries(2, 14, size=1 << 20))
     await disk.save_snapshot(build_snapshot(13), keep_later_entries=True)
-    assert sum(path.stat().st_size for path in tmp_path.glob("data/*/*")) < 3 << 20
-    assert len(list(tmp_path.glob("data/*/snapshot*"))) == 1
+    assert sum(path.stat().st_size for path in tmp_path.glob("data/*/*")) < 1 << 20
 
 
 async def test_quarantine_deletes_no_copy(disk, tmp_path):
@@ -110,15 +167,14 @@ async def test_quarantine_deletes_no_copy(disk, tmp_path):
         await create_replica(disk)
         await disk.quarantine()
         assert await disk.load() is None
-    names = sorted(path.parent.name for path in tmp_path.glob("data/*/log.sqlite"))
+    names = sorted(path.parent.name for path in tmp_path.glob("data/*/log"))
     assert names == [f"quarantine-{number + 1}" for number in range(4)]
 
 
 async def test_saved_copy_is_quarantined_beside_the_open_replica(disk, tmp_path):
     await create_replica(disk)
     (tmp_path / "data/quarantine-1.tmp").mkdir()  # From a crash during an earlier save.
-    stored = await disk.load()
-    await disk.save_quarantined(stored)
+    await disk.save_quarantined(await disk.load())
     [name] = await disk.list_quarantined()
     saved, expected = await disk.load_quarantined(name), await disk.load()
     assert (saved.identity, saved.entries) == (expected.identity, expected.entries)
@@ -149,7 +205,8 @@ async def test_newer_format_is_refused_and_not_called_corrupt(tmp_path, monkeypa
     next_version = records.FORMAT_VERSION + 1
     with monkeypatch.context() as patch:
         patch.setattr(records, "RECORD_VERSION", next_version)
-        patch.setattr("topicring.storage.system_disk.FORMAT_VERSION", next_version)
+        patch.setattr("topicring.storage.data_directory.FORMAT_VERSION", next_version)
+        patch.setattr("topicring.storage.log_file.FORMAT_VERSION", next_version)
         patch.setattr(records, "FORMAT_VERSION", next_version)
         async with open_disk(tmp_path) as disk:
             await create_replica(disk)
@@ -166,7 +223,7 @@ async def test_large_entries_are_stored_compressed(disk, tmp_path):
     entries = [Entry(12, 1, b"row" * 1_000_000), *build_entries(13, 15, size=5_000)]
     await disk.append(hard_state, entries)
     assert await read_state(disk) == (hard_state, snapshot, log + entries)
-    assert sum(path.stat().st_size for path in tmp_path.rglob("log.sqlite*")) < 300_000
+    assert sum(path.stat().st_size for path in tmp_path.rglob("log")) < 300_000
 
 
 async def test_snapshot_is_saved_while_no_thread_can_start(tmp_path):
@@ -181,9 +238,9 @@ async def test_snapshot_is_saved_while_no_thread_can_start(tmp_path):
 
 @pytest.mark.parametrize("code", [errno.ENOSPC, errno.EDQUOT, errno.EIO])
 async def test_failed_load_reports_the_cause(disk, monkeypatch, code):
-    def fail_sync(directory):
+    def fail_sync(descriptor):
         raise OSError(code, os.strerror(code))
 
-    monkeypatch.setattr("topicring.runtime.files.sync_directory", fail_sync)
+    monkeypatch.setattr(os, "fsync", fail_sync)
     with pytest.raises(DiskFailedError, match=os.strerror(code)):
         await disk.load()

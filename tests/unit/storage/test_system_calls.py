@@ -20,6 +20,7 @@ KINDS = {
     "sync": "fsync|fdatasync",
     "create": "open|openat|mkdir|mkdirat",
     "rename": "rename|renameat2?",
+    "link": "link|linkat",
     "delete": "unlink|unlinkat|rmdir",
     "acknowledge": "access|faccessat2?",
 }
@@ -70,8 +71,8 @@ def steps(tmp_path_factory):
         ):
             continue
         steps.append(Step(call, set(files), set(names)))
-        if call.path.name == "watermark":
-            continue
+        if call.path.name == "watermark" or (call.kind == "create" and "files.tmp" in line):
+            continue  # No start reads the name of a staged file.
         if call.kind == "write":
             files.add(call.path)
         elif call.kind == "sync":
@@ -80,9 +81,15 @@ def steps(tmp_path_factory):
         elif call.kind == "create" and call.path not in existing:
             existing.add(call.path)
             names.add(call.path)
+        elif call.kind == "link":
+            assert call.path not in files
+            existing.add(call.target)
+            names.add(call.target)
         elif call.kind == "rename":
             moved = {path for path in existing if path.is_relative_to(call.path)}
-            existing ^= moved | {call.target / path.relative_to(call.path) for path in moved}
+            existing = existing - moved | {
+                call.target / path.relative_to(call.path) for path in moved
+            }
             names = names - {call.path} | {call.target}
         elif call.kind == "delete":
             for paths in (existing, files, names):
@@ -116,7 +123,7 @@ def test_nothing_is_unsynced_at_an_acknowledgement(steps):
 
 @pytest.mark.parametrize("name", ["append", "batch", "vote", "truncation", "sync"])
 def test_append_is_written_before_its_acknowledgement(steps, name):
-    assert ("write", "log.sqlite-wal") in list_calls_before(steps, name)
+    assert ("write", "log") in list_calls_before(steps, name)
 
 
 def test_only_synced_content_is_renamed(steps):
@@ -124,22 +131,13 @@ def test_only_synced_content_is_renamed(steps):
         assert not [path for path in files | names - {call.path} if path.is_relative_to(call.path)]
 
 
-def test_log_refers_only_to_a_durable_snapshot(steps):
-    for call, files, names in select_steps(steps, "write", "replica-?/log.sqlite-wal"):
-        assert not [path for path in files | names if path.match("snapshot-*")], call
-    for name in ("snapshot", "install", "checkpoint"):
-        kinds = [
-            (kind, path.partition("-")[0])
-            for kind, path in list_calls_before(steps, name)
-            if path != "log.sqlite"
-        ]
-        expected = ["rename snapshot", "write log.sqlite", "sync log.sqlite", "delete snapshot"]
-        indices = [kinds.index(tuple(text.split())) for text in expected]
-        assert indices == sorted(indices), name
+def test_log_refers_only_to_durable_files(steps):
+    for call, files, names in select_steps(steps, "rename", "log.tmp"):
+        assert (files, names) == (set(), {call.path}), call
 
 
 def test_old_data_is_deleted_only_once_its_replacement_is_durable(steps):
-    for call, files, names in select_steps(steps, "delete", "snapshot-?"):
+    for call, files, names in select_steps(steps, "delete", "replica-?/*.file"):
         assert (files, names) == (set(), set()), call
 
 
@@ -149,12 +147,12 @@ def test_watermark_is_never_ahead_of_the_disk(steps):
 
 
 def test_checkpoint_starts_after_the_sync_of_its_entries(steps):
-    assert not [name for _, name in list_calls_before(steps, "sync") if "snapshot" in name]
-    assert ("rename", "snapshot-2.tmp") in list_calls_before(steps, "checkpoint")
+    assert not [name for _, name in list_calls_before(steps, "sync") if name == "log.tmp"]
+    assert ("rename", "log.tmp") in list_calls_before(steps, "checkpoint")
 
 
 def test_load_syncs_what_a_killed_process_may_have_left_unsynced(steps):
     data_directory = select_steps(steps, "rename", "replica-1.tmp")[0].call.path.parent
     calls = list_calls_before(steps, "restart")
     assert ("sync", data_directory.name) in calls
-    assert ("sync", "log.sqlite-wal") in calls
+    assert ("sync", "log") in calls
