@@ -489,7 +489,9 @@ def test_a_recovery_is_repeated_after_a_crash_of_all_peers(harness, step):
                 lambda: watermarks != [node.drive.watermarks for node in survivors], 0.0001
             )
         for node in survivors:
+            image = node.drive.image
             node.kill()
+            node.drive.image = image  # The crash loses the writes in flight.
         with pytest.raises(ProcessKilledError):
             await execution
         harness.restore_nodes(survivors)

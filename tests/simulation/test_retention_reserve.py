@@ -3,14 +3,12 @@
 import asyncio
 
 from tests.simulation.test_recovery import harness  # noqa: F401
-from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.recovery_harness import get_keys, sort_leader_last
 from topicring.replica.space import IDLE_CHECK_PERIOD
 
 # ruff: noqa: F811
 
 
-@mark_open_bug("the disk cannot hold both the retained copy and the reserve")
 def test_a_retained_copy_leaves_the_reserve_of_a_live_range_free(harness):
     @harness.run_test
     async def run_steps():
@@ -31,4 +29,4 @@ def test_a_retained_copy_leaves_the_reserve_of_a_live_range_free(harness):
         await asyncio.sleep(4 * IDLE_CHECK_PERIOD)
         assert stale.drive.image.quarantined
         assert stale.replica
-        assert not stale.replica.space.warning.message, "open bug"
+        assert not stale.replica.space.warning.message
