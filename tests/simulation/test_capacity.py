@@ -6,7 +6,6 @@ from unittest import mock
 
 import pytest
 
-from tests.support.simulation.file_system import SimulatedFileSystem
 from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.script import define_script_test, run_script
 from topicring.protocol import steps
@@ -69,17 +68,16 @@ def test_voter_installs_a_snapshot_beside_its_old_copy_after_a_power_cut(resourc
     run_script(cut_power, (5,), **OPTIONS)
 
 
-@define_script_test(3, **OPTIONS)
+@define_script_test(3, **OPTIONS, is_metadata_compressible=True)
 async def test_compressible_range_fits_an_empty_disk_of_the_same_size(controller):
-    exchange, count_bytes = controller.exchange, SimulatedFileSystem.count_bytes
-    with mock.patch.object(SimulatedFileSystem, "count_bytes", lambda self: count_bytes(self) // 8):
-        await limit_disks(exchange.nodes.values(), 1.7)
-        node = controller.get_voters(controller.get_group_ids()[0])[1]
-        node.kill()
-        node.drive.wipe()
-        node.start()
-        await exchange.wait_until(lambda: node.is_ready)
-        remove_limits(exchange)
+    exchange = controller.exchange
+    await limit_disks(exchange.nodes.values(), 1.7)
+    node = controller.get_voters(controller.get_group_ids()[0])[1]
+    node.kill()
+    node.drive.wipe()
+    node.start()
+    await exchange.wait_until(lambda: node.is_ready)
+    remove_limits(exchange)
 
 
 @pytest.mark.parametrize("limited_index", [0, 1])

@@ -63,6 +63,8 @@ class CheckedClient:
         metadata = [{"request": request_id[-4:].hex()}] * len(sources)
         if byte_count := self._exchange.scenario.metadata_bytes:
             padding = (self._rng.randbytes(byte_count // 2).hex() for _ in sources)
+            if self._exchange.scenario.is_metadata_compressible:
+                padding = [next(padding)] * len(sources)
             metadata = [{**metadata[0], "padding": text} for text in padding]
         batch = build_batch(self._exchange.manifest, publisher, vectors, sources, metadata)
         writes = []

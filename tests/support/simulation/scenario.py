@@ -33,6 +33,7 @@ class Scenario:
     is_key_set_fixed: bool = False  # Only the initial rows are updated, deleted and restored.
     uniform_fraction: float = 0.0  # Of the vectors. The others are skewed.
     metadata_bytes: int = 0  # Added to each row.
+    is_metadata_compressible: bool = False
     no_vote_fraction: float = 0.0  # Of the peers.
     trusted_fraction: float = 0.0  # Of the peers, which run with `--trust-disk`.
     has_cut_off_operator: bool = False  # Runs each `recover` that needs no grant.
