@@ -52,11 +52,12 @@ class FakeCoordinator:
         self.filters = []
         self.tasks = TaskSet()
 
-    async def query(self, query, timeout, ticket):
+    async def query(self, query, timeout, ticket, is_batched=False):
         """Record the filter, which is tested on real peers, and apply only `is_distinct`."""
         assert ticket is not None
         self._record_call(timeout)
-        self.filters.append(query.filter)
+        if is_batched or query.filter or query.is_distinct or query.after:
+            self.filters.append(query.filter)
         vector, hits = np.frombuffer(query.vector, np.float32), {}
         for hit in sorted(
             (float(np.linalg.norm(row.vectors[0].astype(float) - vector)), key, get_payload(row, 0))
@@ -83,7 +84,7 @@ class FakeCoordinator:
         self.tasks.spawn(run_query())
 
     async def query_many(self, queries, timeout, ticket):
-        return [await self.query(query, timeout, ticket) for query in queries]
+        return [await self.query(query, timeout, ticket, True) for query in queries]
 
     async def register(self, batch, request_id, timeout, is_abandoned, full_timeout):
         self._record_call(timeout, request_id)

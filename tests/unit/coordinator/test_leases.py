@@ -212,7 +212,8 @@ async def test_read_polls_the_voters_instead_of_waiting_for_silent_clock_sources
     exchange = LeasedExchange(range_count=1, clock_source_count=2)
     exchange.wall_times = dict.fromkeys(exchange.get_names(0))
     exchange.endpoint.faults.update({peer.name: SILENT for peer in exchange.clock_sources})
-    answer = await exchange.create_coordinator().query(exchange.get_vector(0), 5, 0.5)
+    exchange.coordinator = exchange.create_coordinator()
+    answer = await exchange.query(exchange.get_vector(0), 5, 0.5)
     assert not answer.missing and exchange.get_quorum_flags() == [False, True]
 
 
