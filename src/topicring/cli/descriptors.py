@@ -20,6 +20,7 @@ from topicring.client.sync_client import Client
 from topicring.files.field_removal import FieldRemovals, fetch_metadata
 from topicring.model import api
 from topicring.model.descriptor import parse_id, validate_publisher
+from topicring.model.encoder import TEXT_DIGEST_FIELD
 from topicring.model.errors import ForbiddenError, TopicringError
 from topicring.model.json_text import decode_object
 from topicring.model.source_markers import ALL_SOURCES
@@ -29,7 +30,8 @@ _DELETION_CHUNK_SIZE = 50_000
 
 @click.command("register")
 @click.option("--source", required=True, metavar="URL", help="Where the data is.")
-@click.option("--vector", required=True, help=VECTOR_HELP)
+@click.option("--vector", help=VECTOR_HELP)
+@click.option("--text", help="Embed this instead, and replace the source's other descriptors.")
 @click.option("--title", help="Published as the metadata field 'title'.")
 @click.option("--metadata", metavar="JSON", help="A JSON object of up to 1 KiB. It is public.")
 @add_remove_field_option
@@ -39,7 +41,8 @@ def register_descriptor(
     client: Client,
     as_json: bool,
     source: str,
-    vector: str,
+    vector: str | None,
+    text: str | None,
     title: str | None,
     metadata: str | None,
     removable_fields: tuple[str, ...],
@@ -49,23 +52,31 @@ def register_descriptor(
     If the descriptor exists, its metadata is replaced, but loses no field without --remove-field.
 
     \b
-    Example:
+    Examples:
       topicring register --source https://data.example/sea-ice --vector v0=0.9 --title "Sea ice"
+      topicring register --source https://data.example/sea-ice --text "Arctic sea ice extent"
     """
+    if (vector is None) == (text is None):
+        raise click.UsageError("give exactly one of --vector and --text")
     try:
         fields = decode_object(metadata or "{}")
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise click.BadParameter(str(error), param_hint="--metadata") from None
     if title is not None:
         fields["title"] = title
-    coordinates = parse_vector(vector, client)
+    coordinates = None if vector is None else parse_vector(vector, client)
     removals = FieldRemovals(removable_fields)
     if not removals.is_any_allowed:
         publisher = read_publisher(click.get_current_context().params["token"])
-        published_fields = fetch_metadata(client, publisher, source, coordinates)
-        removals.add_replacement(source, published_fields, fields)
+        if coordinates is None:
+            replaced = client.list_descriptors(publisher=publisher, source=source)
+            new_fields = [fields | {TEXT_DIGEST_FIELD: "new"}]
+            removals.add_replacements(source, [item.metadata for item in replaced], new_fields)
+        else:
+            published_fields = fetch_metadata(client, publisher, source, coordinates)
+            removals.add_replacement(source, published_fields, fields)
         removals.check_allowed("repeat their values with --title and --metadata")
-    descriptor_id = client.register(coordinates, source, fields)
+    descriptor_id = client.register(coordinates, source, fields, text=text)
     if as_json:
         print_json({"id": descriptor_id})
     else:

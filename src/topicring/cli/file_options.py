@@ -26,6 +26,13 @@ add_dialect_option = click.option(
     help="The program that wrote the file. Needed for TSV with quotation marks or backslashes, "
     "and for an export without an end mark. `text` has no quoting and no escapes.",
 )
+add_text_column_option = click.option(
+    "--text-column",
+    "text_columns",
+    multiple=True,
+    metavar="NAME",
+    help="Embed this column with the exchange's encoder, instead of reading vectors. Repeatable.",
+)
 add_remove_field_option = click.option(
     "--remove-field",
     "removable_fields",

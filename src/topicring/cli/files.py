@@ -15,6 +15,7 @@ from topicring.cli.file_options import (
     add_dialect_option,
     add_format_option,
     add_remove_field_option,
+    add_text_column_option,
     defer_garbage_collection,
     infer_format,
 )
@@ -36,6 +37,8 @@ from topicring.files.numbers import SEPARATOR_NAMES
 from topicring.files.publishers import PublisherResolver
 from topicring.files.reader import DescriptorReader
 from topicring.files.syncing import Change, SyncOptions, SyncPlan, plan_sync
+from topicring.files.text_vectors import TextVectors
+from topicring.model.encoder import require_encoder
 from topicring.model.topic_space import check_topic_space
 
 _SEPARATORS = {name: separator for separator, name in SEPARATOR_NAMES.items()}
@@ -52,8 +55,9 @@ def _check_encoding(context: click.Context, parameter: click.Parameter, encoding
 
 
 def _add_column_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Add the options that select a catalog's metadata. `add_input_options` consumes them."""
+    """Add the options that select a catalog's columns. `add_input_options` consumes them."""
     options = (
+        add_text_column_option,
         click.option(
             "--metadata-column",
             "metadata_columns",
@@ -128,6 +132,7 @@ def add_input_options(command: Callable[..., None]) -> Callable[..., None]:
         metadata_columns: tuple[str, ...] = (),
         number_columns: tuple[str, ...] = (),
         truncated_fields: tuple[str, ...] = (),
+        text_columns: tuple[str, ...] = (),
         **arguments: Any,
     ) -> None:
         options = ReadOptions(
@@ -137,6 +142,7 @@ def add_input_options(command: Callable[..., None]) -> Callable[..., None]:
             _SEPARATORS[decimal] if decimal else None,
             number_columns,
             truncated_fields,
+            text_columns=text_columns,
             dialect=dialect,
             is_na_empty=na == "empty" if na else None,
             has_gzip_suffix=file.suffix.lower() in GZIP_SUFFIXES,
@@ -148,9 +154,14 @@ def add_input_options(command: Callable[..., None]) -> Callable[..., None]:
         limits = WriteLimits(claims.quota, claims.write_rate)
         if file == STANDARD_STREAM:
             check_standard_stream(0)
-        with click.open_file(file, "rb") as stream:
-            exchange = client.get_exchange()
-            reader = DescriptorReader(cast(BinaryIO, stream), exchange, options, publishers)
+        with click.open_file(file, "rb") as stream, contextlib.ExitStack() as stack:
+            exchange, vectors = client.get_exchange(), None
+            if text_columns:
+                vectors = TextVectors(client, require_encoder(exchange.encoder))
+                stack.callback(vectors.close)
+            reader = DescriptorReader(
+                cast(BinaryIO, stream), exchange, options, publishers, vectors
+            )
             if client.topic_space:  # Otherwise an export may declare it.
                 check_topic_space(exchange, client.topic_space)
             try:
@@ -180,14 +191,15 @@ def run_import(
     """Register the rows of a CSV, TSV, JSON Lines or Parquet file.
 
     A row has a `source`, and a `vector` or one column for each axis (v0, v1, ... or the axis
-    labels). `title` and `metadata` are published too. Nothing is written unless every row is
-    valid. An interrupted import can be repeated.
+    labels), or the texts of --text-column. `title` and `metadata` are published too. Nothing is
+    written unless every row is valid. An interrupted import can be repeated.
 
     With an administrator token, an export keeps its own publishers. `restore` also deletes.
 
     \b
-    Example:
+    Examples:
       topicring import catalog.csv --metadata-column licence --number-column year
+      topicring import catalog.csv --text-column title --text-column description
     """
     with show_progress() as on_progress:
         changed_id_count = import_file(client, reader, removable_fields, on_progress, limits)
@@ -310,6 +322,9 @@ class _Report:
                 f"{publishers.token_publisher}. Only an administrator can restore {name}'s."
             )
             self.add_entry("exported_publisher", name, line)
+        if reader.text_vectors:
+            count = reader.text_vectors.embedded_count
+            self.add_entry("embedded", count, f"Texts embedded: {count:,}.")
         if count := reader.truncated_row_count:
             self.add_entry("truncated_rows", count, f"Rows with truncated metadata: {count:,}.")
         if fields := sorted(reader.ambiguous_na_fields):

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 
 import click
 
-from topicring.cli.file_options import add_dialect_option
+from topicring.cli.file_options import add_dialect_option, add_text_column_option
 from topicring.model.errors import InvalidRequestError
 from topicring.server.settings import parse_origin
 from topicring.transport.address import parse_address
@@ -87,6 +87,12 @@ add_unconfirmed_option = click.option(
 def add_manifest_options(command: F) -> F:
     """Add the options of `build_manifest`. An option that is not given has the value None."""
     options = [
+        click.option(
+            "--encoder",
+            metavar="MODEL",
+            help="Search in words with this sentence model: a Hugging Face name, or a directory. "
+            "It sets the dimensions, the metric and the topic space.",
+        ),
         click.option("--dimensions", type=int, help="Axes of a vector, 2 to 32.  [default: 16]"),
         click.option("--metric", type=click.Choice(["l2", "cosine"]), help="[default: l2]"),
         click.option(
@@ -101,6 +107,7 @@ def add_manifest_options(command: F) -> F:
             help="Fit the grid to this file of at least 1,000 typical descriptors, in a format of "
             "`import`, so that queries contact fewer peers. Affects speed, never answers.",
         ),
+        add_text_column_option,
         add_dialect_option,
         click.option(
             "--expected-peers",

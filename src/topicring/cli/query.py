@@ -34,6 +34,7 @@ _FIELD_SAMPLE_COUNT = 100
 @click.command("query", context_settings={"ignore_unknown_options": True})
 @click.argument("vector_arguments", metavar="[VECTOR]", nargs=-1)
 @click.option("--vector", help=VECTOR_HELP)
+@click.option("--text", help="Search in words. The exchange's encoder embeds them.")
 @click.option("--like", metavar="ID", help="Use the vector of the descriptor with this id.")
 @click.option("-k", "--k", type=click.IntRange(1, MAX_K), default=DEFAULT_K, help="Result count.")
 @click.option(
@@ -61,6 +62,7 @@ def run_query(
     as_json: bool,
     vector_arguments: tuple[str, ...],
     vector: str | None,
+    text: str | None,
     like: str | None,
     k: int,
     filters: tuple[str, ...],
@@ -78,6 +80,7 @@ def run_query(
 
     \b
     Examples:
+      topicring query --text "glacier mass balance"
       topicring query v0=0.9,v3=0.4 -k 5 --ids
       topicring query --vector "$(cat vector.json)" --json
       topicring query --like ID --distinct source --csv > similar.csv
@@ -88,20 +91,21 @@ def run_query(
         if re.match(r"-[^\d.]", argument):
             raise click.NoSuchOption(argument)
     vector_argument = " ".join(vector_arguments)
-    if sum(map(bool, (vector_argument, vector, like))) != 1:
-        raise click.UsageError("give exactly one of VECTOR, --vector and --like")
+    if sum(map(bool, (vector_argument, vector, text, like))) != 1:
+        raise click.UsageError("give exactly one of VECTOR, --vector, --like and --text")
     if as_csv and as_json:
         raise click.UsageError("give at most one of --csv and --json")
     if as_csv and explain:
         raise click.UsageError("--explain needs the table or --json, and not --csv")
     conditions, position = parse_filters(filters), None if after is None else _parse_after(after)
-    text = vector_argument or vector
-    values = parse_vector(text, client) if text else None
+    vector_text = vector_argument or vector
+    values = parse_vector(vector_text, client) if vector_text else None
     try:
         answer = client.query(
             values,
             k,
             like=like,
+            text=text,
             filter=conditions or None,
             distinct=distinct,
             max_distance=max_distance,
@@ -113,6 +117,7 @@ def run_query(
     except PartialResultError as error:
         answer = error.answer
     if not (answer.results or answer.partial):
+        values = values or answer.vector
         may_match = functools.partial(_may_match, client, values, like)
         check_literal_values(filters, may_match)
         sample_fields = functools.cache(lambda: _sample_fields(client, values, like))
@@ -123,7 +128,7 @@ def run_query(
         click.echo(_format_csv(answer.results).encode(), nl=False)
     else:
         print_answer(answer, show_ids)
-        if show_ids and len(answer.results) == k and not (distinct or answer.partial):
+        if show_ids and len(answer.results) == k and not (distinct or text or answer.partial):
             print_line(f"Next page: --after {answer.results[-1].distance},{answer.results[-1].id}")
     if answer.partial:
         listed = answer.missing_ranges[:MAX_LISTED_RANGES]

@@ -17,7 +17,7 @@ from topicring.client.base import (
     copy_signature,
     get_result_type,
 )
-from topicring.client.effects import HttpRequest, Procedure, Reply
+from topicring.client.effects import BlockingJob, HttpRequest, Procedure, Reply
 from topicring.client.sync_client import Client
 from topicring.model import api
 
@@ -124,10 +124,12 @@ class AsyncClient(BaseClient):
                     effect = procedure.send(reply)
                 except StopIteration as stop:
                     return cast(T, stop.value)
+                reply = None
                 if isinstance(effect, HttpRequest):
                     reply = await self._transport.send_request(effect)
+                elif isinstance(effect, BlockingJob):
+                    await asyncio.to_thread(effect.run)
                 else:
-                    reply = None
                     await asyncio.sleep(effect)
         finally:
             procedure.close()  # An interrupted write records its unknown outcome.

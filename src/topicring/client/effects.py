@@ -1,7 +1,7 @@
 """The boundary between the client's logic, which does no I/O, and the shells that do it.
 
-A procedure is a generator. It yields an `HttpRequest` and is sent the reply, or yields a number
-of seconds to sleep and is sent None.
+A procedure is a generator. It yields an `HttpRequest` and is sent the reply. Or it yields a
+number of seconds to sleep, or a `BlockingJob` to run, and is sent None.
 """
 
 from collections.abc import Callable, Generator
@@ -44,8 +44,19 @@ class TransportFailure(Struct, frozen=True):
     may_have_arrived: bool
 
 
+class BlockingJob(Struct, frozen=True):
+    run: Callable[[], None]
+
+
 Reply = HttpResponse | TransportFailure
-Procedure = Generator[HttpRequest | float, Reply | None, T]
+Procedure = Generator[HttpRequest | BlockingJob | float, Reply | None, T]
+
+
+def run_blocking(function: Callable[[], T]) -> Procedure[T]:
+    """Return the result of `function`, which the asyncio client calls in a thread."""
+    results: list[T] = []
+    yield BlockingJob(lambda: results.append(function()))
+    return results[0]
 
 
 def check_picklable(ssl_context: object) -> None:

@@ -42,11 +42,16 @@ class EncodedPage(msgspec.Struct):
 
 
 def register_descriptor(
-    session: Session, vector: Vector, source: str, metadata: Metadata | None, timeout: float | None
+    session: Session,
+    vector: Vector,
+    source: str,
+    metadata: Metadata | None,
+    timeout: float | None,
+    topic_space: str | None = None,
 ) -> Procedure[str]:
     row = convert_descriptor(vector, source, metadata)
     body = encode_body(row)
-    call = RequestAttempts(session, timeout, is_write=True)
+    call = RequestAttempts(session, timeout, is_write=True, topic_space=topic_space)
     attempts = call.send_request("POST", "/v1/descriptors", body, api.RegisterResponse)
     return (yield from _write_item(session, call, row, attempts)).id
 

@@ -1,12 +1,11 @@
 """Queries, alone or in batches, as procedures that both clients run."""
 
-import itertools
 import math
 import numbers
 import reprlib
 import sys
 import warnings
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Literal
 
 import msgspec
@@ -22,6 +21,7 @@ from topicring.client.encoding import (
 from topicring.client.errors import PartialResultError, PartialResultWarning
 from topicring.client.retry import RequestAttempts, Session, is_retryable
 from topicring.model import api, error_texts
+from topicring.model.encoder import validate_text
 from topicring.model.errors import InvalidRequestError, TooLargeError, TopicringError, build_error
 
 Filter = Mapping[str, Any]
@@ -30,7 +30,8 @@ After = api.Hit | Mapping[str, Any]  # A hit, or its `distance` and `id`.
 
 # Smaller than a peer's limit, so that one request takes it about a tenth of a second.
 BATCH_HIT_COUNT = 20_000
-_MAX_VECTOR_BYTES = 1024
+BATCH_TEXT_COUNT = 50  # A peer embeds a few words in about 5 ms.
+_MAX_COORDINATE_BYTES = 26
 
 
 class _BatchItem(msgspec.Struct):
@@ -40,6 +41,7 @@ class _BatchItem(msgspec.Struct):
     partial: bool = False
     missing_ranges: list[api.KeyRange] = []
     stats: api.QueryStats | None = None
+    vector: list[float] | None = None
     error: api.ErrorDetail | None = None
 
 
@@ -108,35 +110,49 @@ def _explain_refusal(call: RequestAttempts, message: str) -> str:
 
 
 def query_many(
-    session: Session, vectors: Iterable[Vector], template: api.QueryRequest, timeout: float | None
+    session: Session,
+    vectors: Iterable[Vector] | None,
+    template: api.QueryRequest,
+    timeout: float | None,
+    texts: Iterable[str] | None = None,
 ) -> Procedure[list[api.QueryResponse]]:
     if not (isinstance(template.k, numbers.Integral) and 1 <= template.k <= api.MAX_K):
         raise InvalidRequestError(f"k must be an integer in 1..{api.MAX_K}, got {template.k!r}")
-    query_bytes = len(encode_body(template)) + _MAX_VECTOR_BYTES
-    batch_size = min(
-        api.MAX_BATCH_QUERIES,
-        BATCH_HIT_COUNT // int(template.k),
-        max(api.MAX_QUERY_BATCH_BYTES // query_bytes, 1),
-    )
-    if hasattr(vectors, "to_numpy"):  # Iterating over a DataFrame gives its column labels.
-        vectors = vectors.to_numpy()
-    if not isinstance(vectors, Iterable):
-        raise InvalidRequestError(f"vectors must be a matrix, got {reprlib.repr(vectors)}")
-    # Each row is converted before the next is read, since an iterator may reuse its buffer.
-    rows = (
-        (row, replace(template, vector=_convert_row(row, each))) for row, each in enumerate(vectors)
-    )
+    max_count = api.MAX_BATCH_QUERIES if texts is None else BATCH_TEXT_COUNT
+    batch_size = min(max_count, BATCH_HIT_COUNT // int(template.k))
+    template_bytes = len(encode_body(template))
     answers: list[api.QueryResponse] = []
-    while requests := dict(itertools.islice(rows, batch_size)):
-        answers += yield from _send_batch(session, requests, timeout)
-    return answers
+    requests: dict[int, api.QueryRequest] = {}
+    byte_count = 0
+    for row, request in enumerate(_build_requests(vectors, texts, template)):
+        topic_bytes = len(request.text or "") + _MAX_COORDINATE_BYTES * len(request.vector or ())
+        byte_count += template_bytes + topic_bytes
+        if requests and (len(requests) == batch_size or byte_count > api.MAX_QUERY_BATCH_BYTES):
+            answers += yield from _send_batch(session, requests, timeout)
+            requests, byte_count = {}, template_bytes + topic_bytes
+        requests[row] = request
+    return answers + (yield from _send_batch(session, requests, timeout))
 
 
-def _convert_row(row: int, vector: Vector) -> list[float]:
-    try:
-        return convert_vector(vector)
-    except InvalidRequestError as error:
-        raise InvalidRequestError(f"row {row}: {error}") from None
+def _build_requests(
+    vectors: Iterable[Vector] | None, texts: Iterable[str] | None, template: api.QueryRequest
+) -> Iterator[api.QueryRequest]:
+    """Convert each row before the next is read, since an iterator may reuse its buffer."""
+    items: Any = vectors if texts is None else texts
+    if texts is not None and (vectors is not None or isinstance(texts, str)):
+        raise InvalidRequestError("texts must be a list of strings, and excludes vectors")
+    if hasattr(items, "to_numpy"):  # Iterating over a DataFrame gives its column labels.
+        items = items.to_numpy()
+    if not isinstance(items, Iterable):
+        raise InvalidRequestError(f"vectors must be a matrix, got {reprlib.repr(items)}")
+    for row, item in enumerate(items):
+        try:
+            if texts is None:
+                yield replace(template, vector=convert_vector(item))
+            else:
+                yield replace(template, text=validate_text(item))
+        except InvalidRequestError as error:
+            raise InvalidRequestError(f"row {row}: {error}") from None
 
 
 def _send_batch(
@@ -159,7 +175,7 @@ def _send_batch(
         for row, item in zip(rows, response.answers, strict=True):
             if item.stats is not None:
                 answers[row] = api.QueryResponse(
-                    item.results, item.partial, item.missing_ranges, item.stats
+                    item.results, item.partial, item.missing_ranges, item.stats, item.vector
                 )
                 continue
             detail = item.error or api.ErrorDetail(TopicringError.code, "the answer is empty")

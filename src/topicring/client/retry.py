@@ -139,6 +139,12 @@ class Session:
         """Of the token, in descriptors a second. 0 means no limit."""
         return claims.write_rate if (claims := decode_claims(self._token)) else 0
 
+    def get_publisher(self) -> str:
+        self.check_write_access()
+        if (claims := decode_claims(self._token)) is None:
+            raise UnauthenticatedError("token is not a publisher token")
+        return claims.publisher
+
     def check_open(self, close_count: int) -> None:
         """Raise if the client was closed since it had `close_count`."""
         if self.close_count != close_count:
@@ -173,7 +179,9 @@ class RequestAttempts:
         is_write: bool = False,
         is_bulk: bool = False,
         idempotency_key: str | None = None,
+        topic_space: str | None = None,  # Declared if the session has none.
     ) -> None:
+        self._topic_space = topic_space
         self._session = session
         self._close_count = session.close_count
         self._is_write = is_write
@@ -292,7 +300,7 @@ class RequestAttempts:
         timeout = max(min(self._attempt_timeout, self._deadline - now), 0.001)
         peer_timeout = min(self._peer_timeout, timeout - min(RESPONSE_MARGIN, timeout / 4))
         query = f"{'&' if '?' in target else '?'}timeout_ms={math.ceil(peer_timeout * 1000)}"
-        if method != "GET" and (topic_space := self._session.topic_space):
+        if method != "GET" and (topic_space := self._session.topic_space or self._topic_space):
             query += f"&topic_space={quote(topic_space, safe='', errors='replace')}"
         return HttpRequest(
             self._url,

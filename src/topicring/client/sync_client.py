@@ -19,11 +19,14 @@ from topicring.client.base import (
     copy_signature,
     get_result_type,
 )
-from topicring.client.effects import HttpRequest, Procedure, Reply
+from topicring.client.effects import BlockingJob, HttpRequest, Procedure, Reply
 from topicring.client.encoding import Metadata, Vector
 from topicring.client.sync_transport import SyncTransport
+from topicring.client.text_registration import register_text
 from topicring.client.threads import run_concurrently
 from topicring.model import api
+from topicring.model.encoder import validate_text
+from topicring.model.errors import InvalidRequestError
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -98,6 +101,7 @@ class Client(BaseClient):
         k: int = api.DEFAULT_K,
         *,
         like: str | None = None,
+        text: str | None = None,
         filter: queries.Filter | None = None,
         distinct: queries.Distinct | None = None,
         max_distance: float | None = None,
@@ -107,11 +111,12 @@ class Client(BaseClient):
         explain: bool = False,
         timeout: float | None = None,
     ) -> Procedure[api.QueryResponse]:
-        """Return the `k` descriptors nearest to `vector`, or to the descriptor with id `like`.
+        """Return the `k` descriptors nearest to `vector`, `text`, or the descriptor with id `like`.
 
         `filter`, `distinct` and `max_distance` restrict which descriptors qualify, and `after`
-        takes the last hit of the previous page. `max_ranges` searches only the most promising
-        ranges, so its answer may be partial. See docs/http-api.md#query-options.
+        takes the last hit of the previous page; after `text`, pass it with that page's `vector`.
+        `max_ranges` searches only the most promising ranges, so its answer may be partial. See
+        docs/http-api.md#query-options.
 
         A partial answer emits PartialResultWarning; with `allow_partial=False` it raises
         PartialResultError. `explain` fills `stats.searched_ranges` and `stats.calls`.
@@ -119,6 +124,7 @@ class Client(BaseClient):
         request = queries.build_request(
             k, explain, filter, distinct, max_distance, after, max_ranges=max_ranges
         )
+        request.text = None if text is None else validate_text(text)
         answer = yield from queries.query_nearest(self._session, vector, like, request, timeout)
         queries.check_answers([answer], allow_partial)
         return answer
@@ -126,9 +132,10 @@ class Client(BaseClient):
     @_wrap_procedure
     def query_many(
         self,
-        vectors: Iterable[Vector],
+        vectors: Iterable[Vector] | None = None,
         k: int = api.DEFAULT_K,
         *,
+        texts: Iterable[str] | None = None,
         filter: queries.Filter | None = None,
         distinct: queries.Distinct | None = None,
         max_distance: float | None = None,
@@ -137,25 +144,34 @@ class Client(BaseClient):
         explain: bool = False,
         timeout: float | None = None,
     ) -> Procedure[list[api.QueryResponse]]:
-        """Like `query` for each row of a matrix of any length, in batches."""
+        """Like `query` for each row of a matrix of any length, or each of `texts`, in batches."""
         request = queries.build_request(
             k, explain, filter, distinct, max_distance, max_ranges=max_ranges
         )
-        answers = yield from queries.query_many(self._session, vectors, request, timeout)
+        answers = yield from queries.query_many(self._session, vectors, request, timeout, texts)
         queries.check_answers(answers, allow_partial)
         return answers
 
     @_wrap_procedure
     def register(
         self,
-        vector: Vector,
-        source: str,
+        vector: Vector | None = None,
+        source: str = "",
         metadata: Metadata | None = None,
         *,
+        text: str | None = None,
         timeout: float | None = None,
     ) -> Procedure[str]:
-        """Register a descriptor, or replace its metadata. Return its id once it is on 3 disks."""
-        return procedures.register_descriptor(self._session, vector, source, metadata, timeout)
+        """Register a descriptor, or replace its metadata. Return its id once it is on 3 disks.
+
+        Instead of `vector`, this machine can embed `text`, with the extra `text`. That descriptor
+        then replaces all others of `source`. `timeout` applies to each of those steps.
+        """
+        if vector is not None and text is None:
+            return procedures.register_descriptor(self._session, vector, source, metadata, timeout)
+        if text is not None and vector is None:
+            return register_text(self._session, text, source, metadata, timeout)
+        raise InvalidRequestError("a registration needs exactly one of vector and text")
 
     @_wrap_batches
     def register_many(
@@ -295,10 +311,12 @@ class Client(BaseClient):
                     effect = procedure.send(reply)
                 except StopIteration as stop:
                     return cast(T, stop.value)
+                reply = None
                 if isinstance(effect, HttpRequest):
                     reply = self._transport.send_request(effect)
+                elif isinstance(effect, BlockingJob):
+                    effect.run()
                 else:
-                    reply = None
                     time.sleep(effect)
         finally:
             procedure.close()  # An interrupted write records its unknown outcome.

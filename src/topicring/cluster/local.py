@@ -16,7 +16,7 @@ class LocalCluster:
     Without `data_dir`, the cluster lives in a temporary directory that `close` deletes. With the
     `data_dir` of an earlier cluster, the same peers restart. `options` are manifest fields
     (`dimensions`, `metric`, `bounds`, `group_size`, `topic_space`, `axis_labels`), fields of
-    `ClusterSettings`, a `sample` (vectors, or a descriptor file) to fit the grid to, or the
+    `ClusterSettings`, an `encoder`, a `sample` (vectors, texts or a file) to fit to, or the
     `exchange_dir` of an existing exchange, with `first_ring` or `replace_ring` as for `cluster up`.
     A start fails after `timeout` seconds without progress.
     """

@@ -12,6 +12,7 @@ import msgspec
 
 from topicring.balancing.view import AUTO_RANGE_COUNT, compute_range_count
 from topicring.model import api
+from topicring.model.encoder import EncoderSpec
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import (
     ASSUMED_K,
@@ -27,15 +28,16 @@ if TYPE_CHECKING:
     from topicring.model.vectors import Vectors
 
 # Besides these, the options are the fields of a manifest.
-FIT_OPTION_NAMES = ("sample", "dialect", "expected_peers")
+FIT_OPTION_NAMES = ("sample", "dialect", "text_columns", "expected_peers")
 
 
 def parse_manifest(options: Mapping[str, Any]) -> Manifest:
-    """Return the manifest of `options`, without fitting it."""
-    if options.get("dialect") is not None and not isinstance(
-        options.get("sample"), str | os.PathLike
-    ):
+    """Return the manifest of `options`, without fitting it or loading its encoder."""
+    is_file = isinstance(options.get("sample"), str | os.PathLike)
+    if options.get("dialect") is not None and not is_file:
         raise InvalidRequestError("dialect requires a sample that is a file")
+    if options.get("text_columns") and not (is_file and options.get("encoder")):
+        raise InvalidRequestError("--text-column requires --encoder, and a --sample file")
     peer_count = options.get("expected_peers")
     if peer_count is not None:
         if options.get("sample") is None:
@@ -48,7 +50,10 @@ def parse_manifest(options: Mapping[str, Any]) -> Manifest:
         "exchange_id": generate_exchange_id(),
         "requires_topic_space": "topic_space" in options,
     }
-    return msgspec.convert({**fields, **options}, Manifest)
+    fields |= options
+    if not isinstance(fields.get("encoder"), EncoderSpec):
+        fields.pop("encoder", None)
+    return msgspec.convert(fields, Manifest)
 
 
 def build_manifest(
@@ -56,6 +61,11 @@ def build_manifest(
 ) -> Manifest:
     """Return the manifest of `options`, fitted to their "sample": vectors, or a file's path."""
     manifest = parse_manifest(options)
+    if options.get("encoder") is not None:
+        from topicring.cluster.encoder_options import apply_encoder
+
+        options = apply_encoder(options, manifest)
+        manifest = parse_manifest(options)
     _check_axis_labels(manifest)
     if options.get("sample") is None:
         return manifest
@@ -70,7 +80,12 @@ def build_manifest(
 
 
 def check_fit_matches(options: Mapping[str, Any], existing: Manifest) -> None:
-    """Refuse a "sample" or "expected_peers" other than those that `existing` was fitted to."""
+    """Refuse an "encoder", "sample" or "expected_peers" other than those of `existing`."""
+    if options.get("encoder") is not None:
+        from topicring.cluster.encoder_options import check_encoder_matches
+
+        check_encoder_matches(options["encoder"], existing)
+        return  # The vectors of a sample of texts differ between machines.
     if options.get("sample") is None or (existing.planes and not existing.fit):
         return  # Release 0.3 recorded neither.
     from topicring.model.fitting import compute_sample_digest

@@ -159,7 +159,7 @@ def _check_fields_match(
     options: ClusterOptions, requested: msgspec.Struct, existing: msgspec.Struct
 ) -> None:
     for name in requested.__struct_fields__:
-        if name in options:
+        if name in options and name != "encoder":  # `check_fit_matches` compares that.
             _check_value_matches(name, getattr(requested, name), getattr(existing, name))
 
 

@@ -18,6 +18,7 @@ from topicring.files.spreadsheet import (
 )
 from topicring.files.text_cells import TextCellDecoder
 from topicring.model.descriptor import MAX_METADATA_BYTES, encode_metadata, validate_source
+from topicring.model.encoder import TEXT_DIGEST_FIELD, validate_text
 from topicring.model.errors import InvalidRequestError
 from topicring.model.json_text import decode_json
 
@@ -72,7 +73,24 @@ class CellParser:
             for index in layout.vector
         ]
 
-    def parse_metadata(self, row_number: int, layout: Layout, cells: Sequence[Any]) -> bytes:
+    def parse_text(self, layout: Layout, cells: Sequence[Any]) -> str:
+        """Return the text columns' values, one on each line. A list has a line for each item."""
+        lines: list[str] = []
+        for name, index in layout.text_fields.items():
+            cell = self._text_cells.decode_field(name, index) if self._text_cells else cells[index]
+            for value in cell if isinstance(cell, list) else [cell]:
+                if isinstance(value, dict | list):
+                    raise CellError(layout.names[index], f"expected text, got {reprlib.repr(cell)}")
+                if value is not None:
+                    lines += filter(None, map(str.strip, str(value).splitlines()))
+        try:
+            return validate_text("\n".join(lines))
+        except InvalidRequestError as error:
+            raise CellError(" + ".join(layout.text_fields), error) from None
+
+    def parse_metadata(
+        self, row_number: int, layout: Layout, cells: Sequence[Any], text_digest: str | None
+    ) -> bytes:
         """Return the JSON object that merges the `metadata` column and the published columns."""
         metadata: dict[str, Any] = {}
         columns = []
@@ -85,7 +103,7 @@ class CellParser:
         for key, index in layout.metadata_fields.items():
             value, column = cells[index], layout.names[index]
             if self._text_cells:
-                value = self._text_cells.decode_field(key)
+                value = self._text_cells.decode_field(key, index)
             if value is None or value == "":
                 continue
             if index in layout.number_indices:
@@ -101,6 +119,8 @@ class CellParser:
                     f"{reprlib.repr(value)} conflicts with {reprlib.repr(metadata[key])}, "
                     f"the value of {key!r} in the metadata column",
                 )
+        if text_digest:
+            metadata[TEXT_DIGEST_FIELD] = text_digest
         try:
             return encode_metadata(metadata)
         except InvalidRequestError as error:
@@ -112,7 +132,7 @@ class CellParser:
         if encoded := truncate_fields(metadata, keys, MAX_METADATA_BYTES):
             self.truncated_row_count += 1
             return encoded
-        if others := [key for key in texts if key not in keys]:
+        if others := [key for key in texts if key not in (*keys, TEXT_DIGEST_FIELD)]:
             longest_key = max(others, key=lambda key: len(texts[key]))
             raise CellError(columns, f"{error}; to shorten it, pass --truncate {longest_key!r}")
         raise CellError(columns, error)

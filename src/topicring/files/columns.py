@@ -20,13 +20,14 @@ class Layout:
 
     names: Sequence[str]
     source: int
-    vector: Sequence[int]  # One column of lists, or one column for each of at least two axes.
+    vector: Sequence[int]  # One column of lists, one for each of at least two axes, or none.
+    text_fields: dict[str, int]  # The columns that are embedded instead, by name.
     metadata: int | None
     metadata_fields: dict[str, int]  # By the published key.
     number_indices: frozenset[int]  # The metadata fields that are published as numbers.
     id_and_publisher: tuple[int, int] | None
     ignored_names: Sequence[str]
-    missing_metadata_columns: Sequence[str]
+    missing_columns: Sequence[str]
 
 
 # A row's number, its layout and its cells; or its number and why it has no usable cells.
@@ -44,10 +45,20 @@ def normalize_name(name: str) -> str:
 def resolve_layout(names: Sequence[str], exchange: api.Exchange, options: ReadOptions) -> Layout:
     """Match `names` without regard to case or surrounding whitespace."""
     keys = [normalize_name(name) for name in names]
-    source, vector, title, metadata = (_find_column(keys, name) for name in _FIELD_NAMES)
-    if source is None:
-        raise InvalidFileError(f"column 'source' is missing from {reprlib.repr(list(names))}")
-    vector_columns = _find_vector_columns(keys, vector, exchange)
+    vector, title, metadata = (_find_column(keys, name) for name in _FIELD_NAMES[1:])
+    if (source := _find_column(keys, options.key_column)) is None:
+        raise InvalidFileError(
+            f"column {options.key_column!r} is missing from {reprlib.repr(list(names))}"
+        )
+    found_texts = {name: _find_column(keys, name) for name in options.text_columns}
+    texts = {name: index for name, index in found_texts.items() if index is not None}
+    # A line of JSON may omit a key.
+    if found_texts and len(texts) < (1 if options.file_format == "jsonl" else len(found_texts)):
+        name = next(name for name in found_texts if name not in texts)
+        raise InvalidFileError(
+            f"--text-column {name!r} is missing from {reprlib.repr(list(names))}"
+        )
+    vector_columns = [] if texts else _find_vector_columns(keys, vector, exchange)
     fields = {} if title is None else {"title": title}
     metadata_columns = (*options.metadata_columns, *options.number_columns)
     for name in metadata_columns:
@@ -56,7 +67,7 @@ def resolve_layout(names: Sequence[str], exchange: api.Exchange, options: ReadOp
             fields[name] = index
     number_keys = set(map(normalize_name, options.number_columns))
     numbers = frozenset(index for index in fields.values() if keys[index] in number_keys)
-    used = {source, metadata, *vector_columns, *fields.values()}
+    used = {source, metadata, *vector_columns, *texts.values(), *fields.values()}
     ignored = [
         name.strip() or f"(unnamed column {index + 1})"
         for index, name in enumerate(names)
@@ -64,9 +75,19 @@ def resolve_layout(names: Sequence[str], exchange: api.Exchange, options: ReadOp
     ]
     is_export = all(name in keys for name in EXPORT_NAMES)
     id_and_publisher = (keys.index("id"), keys.index("publisher")) if is_export else None
-    missing = [name for name in metadata_columns if normalize_name(name) not in keys]
+    named_columns = (*metadata_columns, *options.text_columns)
+    missing = [name for name in named_columns if normalize_name(name) not in keys]
     return Layout(
-        names, source, vector_columns, metadata, fields, numbers, id_and_publisher, ignored, missing
+        names,
+        source,
+        vector_columns,
+        texts,
+        metadata,
+        fields,
+        numbers,
+        id_and_publisher,
+        ignored,
+        missing,
     )
 
 
@@ -101,6 +122,8 @@ def _find_vector_columns(keys: list[str], vector: int | None, exchange: api.Exch
         if not missing:
             raise InvalidFileError("both 'vector' and the axis columns are present; remove one")
         return [vector]
+    if exchange.encoder and len(missing) == exchange.dimensions:
+        raise InvalidFileError("expected a 'vector' column; to embed a text, pass --text-column")
     if missing:
         raise InvalidFileError(
             f"expected a 'vector' column or one column for each of {exchange.dimensions} axes; "

@@ -23,6 +23,7 @@ MAX_HEADER_LINE = 50
 
 _DELIMITERS = ",;\t|"
 _NUMERIC_PATTERN = re.compile(r"[-+0-9.,eE ]+")
+_ADDRESS_PATTERN = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*:\S+")
 _LINE_BREAK_PATTERN = re.compile(r"\r\n?|\n")
 _REFERENCE_ROW_COUNT = 32  # Enough for `is_truncated_number` with two dimensions.
 _QUOTING_REMEDY = (
@@ -101,10 +102,10 @@ class DelimitedReader(TextRecordReader):
             self._accept_unmarked_export()
 
     def _find_header(self, lines: list[str]) -> tuple[_Header, Layout]:
-        errors = []
+        errors, key_column = [], self._options.key_column
         has_quoting = DECODERS[self._options.dialect or "csv"].has_quoting
         # A title row such as "Source,NOAA" is a candidate too, so the widest one's error is shown.
-        for header in _find_header_candidates(lines, has_quoting):
+        for header in _find_header_candidates(lines, has_quoting, key_column):
             try:
                 return header, self._resolve_layout(header.names)
             except InvalidFileError as error:
@@ -112,7 +113,7 @@ class DelimitedReader(TextRecordReader):
         if errors:
             raise InvalidFileError(max(errors)[1])
         raise InvalidFileError(
-            f"no header with a 'source' column is in the first {MAX_HEADER_LINE} lines, with "
+            f"no header with a {key_column!r} column is in the first {MAX_HEADER_LINE} lines, with "
             f"commas, semicolons, tabs or '|' as the delimiter; line 1 is {reprlib.repr(lines[0])}"
         )
 
@@ -174,6 +175,9 @@ class DelimitedReader(TextRecordReader):
             yield row_number, None, f"{reason}; if it is complete, add a line break after it"
 
     def _has_vector(self, cells: list[str], layout: Layout) -> bool:
+        if layout.text_fields:  # Without vectors, only an address tells a row from prose.
+            is_complete = len(cells) == len(layout.names)
+            return is_complete and bool(_ADDRESS_PATTERN.fullmatch(cells[layout.source].strip()))
         values = _get_coordinates(cells, layout)
         is_numeric = all(map(_NUMERIC_PATTERN.fullmatch, values))
         return is_numeric and len(values) == self._exchange.dimensions
@@ -222,8 +226,8 @@ def _find_truncated_coordinate(last_rows: Sequence[list[str]], layout: Layout) -
     return number if is_truncated_number(number, coordinates) else None
 
 
-def _find_header_candidates(lines: list[str], has_quoting: bool) -> list[_Header]:
-    """Return, in file order, the rows that have a cell `source` under some delimiter."""
+def _find_header_candidates(lines: list[str], has_quoting: bool, name: str) -> list[_Header]:
+    """Return, in file order, the rows that have a cell `name` under some delimiter."""
     candidates = []
     for delimiter in _DELIMITERS:
         reader = csv.reader(
@@ -232,7 +236,7 @@ def _find_header_candidates(lines: list[str], has_quoting: bool) -> list[_Header
         rows: list[list[str]] = []
         with contextlib.suppress(csv.Error):  # A wrong delimiter can exceed the cell size limit.
             for cells in reader:
-                if "source" in map(normalize_name, cells):
+                if normalize_name(name) in map(normalize_name, cells):
                     candidates.append(_Header(cells, delimiter, rows.copy(), reader.line_num))
                 rows.append(cells)
     return sorted(candidates, key=lambda header: header.line_count)

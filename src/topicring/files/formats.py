@@ -34,12 +34,18 @@ class ReadOptions:
     decimal_separator: str | None = None
     number_columns: tuple[str, ...] = ()
     truncated_fields: tuple[str, ...] = ()
+    text_columns: tuple[str, ...] = ()
     dialect: str | None = None  # A key of DECODERS.
     is_na_empty: bool | None = None  # None leaves it to the quoting of the header and the row.
     has_gzip_suffix: bool = False
     is_partial_export: bool = False
     ignores_export_record: bool = False
     is_sample: bool = False  # No metadata is read, and the command's only option is --dialect.
+
+    @property
+    def key_column(self) -> str:
+        """The column that every header has. A sample of texts needs no sources."""
+        return self.text_columns[0] if self.is_sample and self.text_columns else "source"
 
     def format_remedy(self, edit: str, option: str) -> str:
         """Advise an `edit` of the file, and `option` if the command has it."""

@@ -128,6 +128,7 @@ def _holds_structs(data_type: Any) -> bool:
 
 def _get_used_fields(layout: Layout, schema: Any) -> dict[int, Any]:
     indices = {layout.source, layout.metadata, *layout.vector, *layout.metadata_fields.values()}
+    indices.update(layout.text_fields.values())
     # A catalog's own `id` can have any type. Only text can be that of an export.
     indices.update(index for index in layout.id_and_publisher or () if is_text(schema[index].type))
     return {index: field for index, field in enumerate(schema) if index in indices}

@@ -3,7 +3,7 @@
 import itertools
 import struct
 from collections.abc import Iterable, Iterator, Sequence
-from typing import BinaryIO, cast
+from typing import BinaryIO, NamedTuple, cast
 
 import numpy as np
 
@@ -25,8 +25,10 @@ from topicring.files.numbers import NumberParser
 from topicring.files.publishers import PublisherResolver, get_exported_id
 from topicring.files.records import RecordReader
 from topicring.files.rows import Row, pack_vectors
+from topicring.files.text_vectors import TextVectors
 from topicring.model import api
 from topicring.model.descriptor import EMPTY_METADATA, compute_digests
+from topicring.model.encoder import compute_encoder_digest, compute_text_digest, format_topic_space
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Metric
 from topicring.model.topic_space import check_topic_space
@@ -37,14 +39,20 @@ MAX_REPORTED_ROWS = 20
 # Small enough that a batch's Python objects stay in the CPU cache.
 _VALIDATION_ROW_COUNT = 500
 
-# A row without its vector, its layout, and its unchecked coordinates.
-_ParsedRow = tuple[Row, Layout, list[float]]
+
+class _ParsedRow(NamedTuple):
+    row: Row  # Without its vector.
+    layout: Layout
+    coordinates: list[float]  # Unchecked. Empty if the row has a text.
+    text: str
+    text_digest: str
 
 
 class DescriptorReader:
     """Reads `stream` once. The attributes describe the file after `read_batches` has ended.
 
     Without `publishers`, the rows have no publisher and can be read, but not registered.
+    With text columns, `read_batches` needs `text_vectors`.
     """
 
     def __init__(
@@ -53,7 +61,10 @@ class DescriptorReader:
         exchange: api.Exchange,
         options: ReadOptions,
         publishers: PublisherResolver | None = None,
+        text_vectors: TextVectors | None = None,
     ) -> None:
+        self.text_vectors = text_vectors
+        self._encoder_digest = compute_encoder_digest(exchange.encoder) if exchange.encoder else b""
         self.exchange_id = exchange.exchange_id
         self.row_count = 0
         self.truncated_row_count = 0
@@ -67,7 +78,11 @@ class DescriptorReader:
         self._dimensions = exchange.dimensions
         self._metric = cast(Metric, exchange.metric)
         self._ignored_columns: dict[str, None] = {}
-        self._missing_columns = {*options.metadata_columns, *options.number_columns}
+        self._missing_columns = {
+            **dict.fromkeys(options.metadata_columns, "--metadata-column"),
+            **dict.fromkeys(options.number_columns, "--number-column"),
+            **dict.fromkeys(options.text_columns, "--text-column"),
+        }
         self._errors: list[tuple[int, str]] = []
 
     @property
@@ -92,18 +107,33 @@ class DescriptorReader:
 
         Some checks need the whole file: publish nothing before the iteration has ended.
         """
+        phase = "Embedding" if self.text_vectors else "Validating"
+        for batch in self._parse_batches():
+            if not self.text_vectors:
+                matrix = _stack_vectors([item.coordinates for item in batch], self._dimensions)
+                rows = self._canonicalize_batch(batch, matrix)
+            elif not self._errors:
+                items = [(item.row, item.text, item.text_digest) for item in batch]
+                vectors = self.text_vectors.find_vectors(items, on_progress)
+                rows = self._canonicalize_batch(batch, vectors)
+            on_progress(phase, *self.records.get_progress())
+            if not self._errors:
+                self.edited_row_number = self.edited_row_number or self._find_edited_row(rows)
+                yield rows
+
+    def read_texts(self) -> Iterator[str]:
+        """Like `read_batches`, but yield only each row's text."""
+        return (item.text for batch in self._parse_batches() for item in batch)
+
+    def _parse_batches(self) -> Iterator[list[_ParsedRow]]:
         _check_dialect(self._options)
         records = self.records.read_records()
         numbers = NumberParser(self._options, self.records.conventional_decimal_separator)
         parser = CellParser(numbers, self.records.text_cells, self._options.truncated_fields)
         parsed_rows = self._parse_records(records, parser)
         while batch := list(itertools.islice(parsed_rows, _VALIDATION_ROW_COUNT)):
-            rows = self._canonicalize_batch(batch)
-            self.row_count += len(rows)
-            on_progress("Validating", *self.records.get_progress())
-            if not self._errors:
-                self.edited_row_number = self.edited_row_number or self._find_edited_row(rows)
-                yield rows
+            self.row_count += len(batch)
+            yield batch
         self.records.check_file()
         if self._errors and self.records.may_end_mid_row:
             raise self._build_error("the last row has no line break, so the file may be truncated")
@@ -114,18 +144,19 @@ class DescriptorReader:
         self.truncated_row_count = parser.truncated_row_count
         if self._missing_columns and self.row_count:
             name = min(self._missing_columns)
-            option = "number" if name in self._options.number_columns else "metadata"
             raise InvalidFileError(
-                f"--{option}-column {name!r} is not in the file; "
+                f"{self._missing_columns[name]} {name!r} is not in the file; "
                 f"the unused columns are {self.ignored_columns}"
             )
 
     def declare_topic_space(self, client: Client) -> None:
-        """Give an undeclared `client` the space of the export that was read. Raise if unfit.
+        """Give an undeclared `client` the space of the encoder or the export. Raise if unfit.
 
         The record says nothing about vectors that were added or replaced after the export.
         """
-        if (records := self.records.export_records) and not self.edited_row_number:
+        if self.text_vectors and (spec := self._exchange.encoder):
+            client.topic_space = client.topic_space or format_topic_space(spec)
+        elif (records := self.records.export_records) and not self.edited_row_number:
             client.topic_space = client.topic_space or records[0].topic_space
         check_topic_space(self._exchange, client.topic_space)
 
@@ -143,12 +174,18 @@ class DescriptorReader:
                 publisher = self.publishers.resolve_publisher(
                     row_number, layout, cells, is_exported and self._has_publishers
                 )
-                source = parser.parse_source(layout, cells, is_exported)
-                vector = parser.parse_vector(row_number, layout, cells)
-                metadata = EMPTY_METADATA
+                source, text, digest, vector, metadata = "", "", "", [], EMPTY_METADATA
+                if not (self._options.is_sample and layout.text_fields):
+                    source = parser.parse_source(layout, cells, is_exported)
+                if layout.text_fields:
+                    text = parser.parse_text(layout, cells)
+                    digest = compute_text_digest(self._encoder_digest, text)
+                else:
+                    vector = parser.parse_vector(row_number, layout, cells)
                 if not self._options.is_sample:
-                    metadata = parser.parse_metadata(row_number, layout, cells)
-                yield Row(row_number, exported_id, publisher, source, b"", metadata), layout, vector
+                    metadata = parser.parse_metadata(row_number, layout, cells, digest)
+                row = Row(row_number, exported_id, publisher, source, b"", metadata)
+                yield _ParsedRow(row, layout, vector, text, digest)
             except CellError as error:
                 self._add_error(row_number, f"row {row_number}, {error}")
 
@@ -165,23 +202,23 @@ class DescriptorReader:
 
     def _record_layout(self, layout: Layout) -> None:
         self._ignored_columns.update(dict.fromkeys(layout.ignored_names))
-        self._missing_columns.intersection_update(layout.missing_metadata_columns)
+        for name in self._missing_columns.keys() - layout.missing_columns:
+            del self._missing_columns[name]
 
-    def _canonicalize_batch(self, batch: list[_ParsedRow]) -> list[Row]:
-        rows, _, coordinates = zip(*batch, strict=True)
+    def _canonicalize_batch(self, batch: list[_ParsedRow], matrix: object) -> list[Row]:
+        rows = [item.row for item in batch]
         try:
-            vectors = canonicalize_vectors(
-                _stack_vectors(coordinates, self._dimensions), self._dimensions, self._metric
-            )
+            vectors = canonicalize_vectors(matrix, self._dimensions, self._metric)
         except InvalidRequestError:
-            for row, layout, vector in batch:
-                self._check_vector(row.number, layout, vector)
+            for item in batch:
+                if item.layout.vector:
+                    self._check_vector(item.row.number, item.layout, item.coordinates)
             if not self._errors:
                 raise
             return []
         for row, packed_vector in zip(rows, pack_vectors(vectors), strict=True):
             row.vector = packed_vector
-        return list(rows)
+        return rows
 
     def _check_vector(self, row_number: int, layout: Layout, vector: list[float]) -> None:
         try:

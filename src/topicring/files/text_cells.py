@@ -55,6 +55,7 @@ class TextCellDecoder:
         self._options = options
         self._skips_initial_space = has_spaced_delimiter(layout.names)
         indices = {layout.source, layout.metadata, *layout.metadata_fields.values()}
+        indices.update(layout.text_fields.values())
         self._published_indices = sorted(index for index in indices if index is not None)
         separator, padding = re.escape(delimiter), " *" if self._skips_initial_space else ""
         self._raw_cell_pattern = re.compile(
@@ -100,8 +101,7 @@ class TextCellDecoder:
             raise self._build_error(index, f"{reason}; {ESCAPE_HINT}")
         return self._unescape_cell(index)
 
-    def decode_field(self, key: str) -> str | None:
-        index = self._layout.metadata_fields[key]
+    def decode_field(self, key: str, index: int) -> str | None:
         cell = self._cells[index]
         text = cell.strip()
         if text and text[0] in _MARKER_INITIALS:

@@ -45,7 +45,7 @@ def validate_text(text: object) -> str:
         raise InvalidRequestError(
             f"text must not contain surrogate code points, got {reprlib.repr(text)}"
         ) from None
-    return text
+    return str(text)  # msgspec refuses subclasses such as `numpy.str_`.
 
 
 def require_encoder(spec: EncoderSpec | msgspec.UnsetType | None) -> EncoderSpec:
