@@ -21,6 +21,9 @@ class EncoderSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     # Little-endian float32: the mean embedding, then one component for each dimension.
     projection: bytes | None = None
 
+    def __hash__(self) -> int:
+        return hash((self.model, self.projection))  # A manifest is the key of caches.
+
 
 def compute_encoder_digest(spec: EncoderSpec) -> bytes:
     """Hash what determines the vectors, which the model's location does not."""
