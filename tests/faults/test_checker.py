@@ -8,43 +8,34 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from tests.faults.__main__ import main
-from tests.support.faults.checker import Checker
 from tests.support.faults.history import (
     Header,
     History,
     Listing,
     Lookup,
-    Query,
-    Row,
-    Write,
     save_history,
+)
+from tests.support.faults.history_builders import (
+    FIRST,
+    HEADER,
+    LOAD,
+    NEW,
+    SECOND,
+    THIRD,
+    UNKNOWN,
+    build_call,
+    build_query,
+    build_row,
+    build_write,
+    find_promises,
 )
 from tests.support.faults.recorder import parse_version
 from topicring.oracle.distances import compute_distances, convert_to_stored
 from topicring.oracle.search import BoxTree
 
-HEADER = Header("l2", "host-a", 0.0)
-UNKNOWN = {"status": 504, "error_code": "outcome_unknown"}
 REFUSED = {"status": 503, "error_code": "unavailable"}
 NO_RESPONSE = {"status": None}
 NOT_SENT = {"status": None, "error_code": "not_sent"}
-
-
-def build_row(number, version=1):
-    """Return the descriptor with id `number`, at distance `number` from the origin."""
-    return Row(f"source-{number}", version, str(number), [float(number), 0.0], float(number))
-
-
-def build_call(call_type, start, *arguments, **fields):
-    return call_type(*arguments, **{"start": start, "end": start + 1, "status": 200} | fields)
-
-
-def build_write(start, *rows, key=None, **fields):
-    return build_call(Write, start, key or f"key-{start}", list(rows), **fields)
-
-
-def build_query(start, *rows, k=2, **fields):
-    return build_call(Query, start, [0.0, 0.0], k, list(rows), **fields)
 
 
 def build_partial_query(start, *rows, missing):
@@ -56,18 +47,11 @@ def build_listing(start, *rows):
     return build_call(Listing, start, rows=list(rows))
 
 
-def find_promises(*histories, **options):
-    checker = Checker(histories, **options)
-    return {each.promise for history in histories for each in checker.find_violations(history)}
-
-
-NEW, FIRST, SECOND, THIRD = map(build_row, range(4))
 DELETION = build_row(1, version=None)
 TIE = replace(SECOND, source="tie", id="2a")
 PARTS = [replace(build_row(number), source=f"shared#part={number}") for number in (4, 5)]
 DISTINCT = {"distinct": "source", "after": {"distance": 3.0, "id": "3"}}
 NEW_VERSIONS = {"filter": {"metadata.version": {"gt": 1}}}
-LOAD = build_write(0, FIRST, SECOND, THIRD)
 
 VALID_HISTORIES = {
     "exact": [build_query(2, FIRST, SECOND), build_listing(2, FIRST, SECOND, THIRD)],

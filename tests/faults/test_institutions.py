@@ -5,9 +5,9 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.faults.test_trust import issue_token, read_log
 from tests.support.faults.exchange import REQUEST_TIMEOUT_MS, run_command, wait_until
 from tests.support.faults.recorder import Recorder
+from tests.support.faults.trust import issue_token, read_log
 
 
 async def admit_institution(exchange, name, directory):

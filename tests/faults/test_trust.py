@@ -3,7 +3,6 @@
 import base64
 import json
 import socket
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -17,11 +16,7 @@ from tests.support.faults.exchange import (
 )
 from tests.support.faults.recorder import Recorder
 from tests.support.faults.skewed_clock import build_program, set_clock_offset
-
-
-async def issue_token(exchange_directory, publisher, *arguments, **options):
-    arguments = ["--exchange-dir", exchange_directory, "--publisher", publisher, *arguments]
-    return await run_command("issue-token", *arguments, **options)
+from tests.support.faults.trust import issue_token, read_log
 
 
 async def revoke_credential(exchange, via_name, *arguments):
@@ -39,10 +34,6 @@ async def collect_error_codes(exchange, token, row):
 
 def encode_segment(data):
     return base64.urlsafe_b64encode(data).rstrip(b"=").decode()
-
-
-def read_log(exchange, name):
-    return Path(exchange.cluster.get_peer(name).log_file).read_text()
 
 
 async def is_member(exchange, name):

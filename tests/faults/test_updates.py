@@ -5,7 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.faults.test_checker import (
+from tests.support.faults.history import Cancellation, Count, History, Listing, SourceDeletion
+from tests.support.faults.history_builders import (
     FIRST,
     HEADER,
     LOAD,
@@ -16,7 +17,6 @@ from tests.faults.test_checker import (
     build_write,
     find_promises,
 )
-from tests.support.faults.history import Cancellation, Count, History, Listing, SourceDeletion
 
 PARTS = [replace(build_row(4 + part), source=f"shared#part={part}") for part in range(2)]
 KEPT, OTHER = (replace(row, version=None) for row in PARTS)

@@ -3,10 +3,10 @@
 import random
 import time
 
-from tests.faults.test_trust import read_log
 from tests.support.faults import next_version
 from tests.support.faults.checker import count_outcomes
 from tests.support.faults.exchange import TOPICRING, fetch_json, wait_until
+from tests.support.faults.trust import read_log
 
 OLD, NEW = str(next_version.VERSION - 1), str(next_version.VERSION)
 

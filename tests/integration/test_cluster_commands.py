@@ -7,75 +7,35 @@ import signal
 import socket
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import psutil
 import pytest
 
+from tests.support.cluster_commands import (
+    SOURCE,
+    VECTOR,
+    fetch_status,
+    fetch_unready_reason,
+    get_credentials_path,
+    is_ready,
+    is_token_refused,
+    run_command,
+)
 from tests.support.tls_handshake import get_remote_certificate
+from tests.support.waiting import wait_until
 from topicring import Client, LocalCluster
 from topicring.cluster.launcher import stop_peers
 from topicring.cluster.state import ClusterDirectory
-from topicring.model.errors import TopicringError, UnauthenticatedError
+from topicring.model.errors import TopicringError
 from topicring.server.pid_file import find_process, wait_for_exit
 from topicring.transport.address import parse_address
 from topicring.trust.authority import Authority
-
-VECTOR = [0.5] * 16
-SOURCE = "https://data.example/sea-ice"
-
-
-def run_command(*arguments, expected_exit_code=0):
-    command = [sys.executable, "-m", "topicring", *map(str, arguments)]
-    # Reading to end of file also shows that no background process keeps the pipes open.
-    result = subprocess.run(command, capture_output=True, text=True, timeout=400)
-    assert result.returncode == expected_exit_code, result.stdout + result.stderr
-    return result
-
-
-def wait_until(condition, timeout=90):
-    deadline = time.monotonic() + timeout
-    while not condition():
-        assert time.monotonic() < deadline, f"the condition is false after {timeout} seconds"
-        time.sleep(0.1)
-
-
-def fetch_status(peer):
-    with Client(peer.url) as client:
-        return client.get_status()
-
-
-def is_ready(peer):
-    try:
-        return fetch_status(peer).ready
-    except TopicringError:
-        return False
-
-
-def fetch_unready_reason(peer):
-    try:
-        return fetch_status(peer).unready_reason or ""
-    except TopicringError:
-        return "it does not answer"
-
-
-def is_token_refused(peer, token):
-    with Client(peer.url, token) as client:
-        try:
-            client.register(VECTOR, SOURCE)
-        except UnauthenticatedError:
-            return True
-    return False
 
 
 def query_ids(peer):
     with Client(peer.url) as client:
         return [hit.id for hit in client.query(VECTOR, allow_partial=False, timeout=30).results]
-
-
-def get_credentials_path(peer):
-    return Path(peer.command[peer.command.index("--credentials") + 1])
 
 
 def count_running(peers):

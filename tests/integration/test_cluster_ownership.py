@@ -8,7 +8,8 @@ from unittest import mock
 import psutil
 import pytest
 
-from tests.integration.test_cluster_commands import is_ready, run_command, wait_until
+from tests.support.cluster_commands import is_ready, run_command
+from tests.support.waiting import wait_until
 from topicring import LocalCluster
 from topicring.cli.interruption import convert_stop_signals
 from topicring.cluster.fork_server import ForkServer

@@ -5,21 +5,12 @@ import shutil
 
 from click.testing import CliRunner
 
-from tests.integration.test_cluster_commands import (
-    fetch_status,
-    is_ready,
-    is_token_refused,
-    wait_until,
-)
-from tests.integration.test_second_ring import (
-    kill_peers,
-    replace_ring,
-    restart_empty,
-    start_peers,
-)
-from tests.integration.test_trust_changes import run_command
+from tests.support.cluster_commands import fetch_status, is_ready, is_token_refused
+from tests.support.institutions import create_institution
 from tests.support.retirements import remove_retirement_list
-from tests.unit.trust.test_institutions import create_institution
+from tests.support.second_ring import kill_peers, replace_ring, restart_empty, start_peers
+from tests.support.trust_commands import run_command
+from tests.support.waiting import wait_until
 from topicring import Client, LocalCluster
 from topicring.cli import trust_session
 from topicring.cli.main import main

@@ -8,7 +8,7 @@ import urllib.request
 
 import pytest
 
-from tests.integration.test_cluster_commands import run_command
+from tests.support.cluster_commands import run_command
 from topicring import Client, LocalCluster
 from topicring.model.request_id import format_request_id, generate_request_id
 from topicring.trust.authority import Authority

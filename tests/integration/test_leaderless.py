@@ -4,7 +4,7 @@ import subprocess
 import sys
 import urllib.request
 
-from tests.integration.test_cluster_commands import wait_until
+from tests.support.waiting import wait_until
 from topicring import Client, LocalCluster
 
 

@@ -13,7 +13,8 @@ import pytest
 from click.testing import CliRunner
 from prometheus_client.parser import text_string_to_metric_families
 
-from tests.integration.test_process_environment import TIMEOUT, fetch_status, wait_until
+from tests.support.peer_processes import TIMEOUT, fetch_status
+from tests.support.waiting import wait_until
 from topicring import Client, LocalCluster
 from topicring.cli.serve import serve_peer
 

@@ -11,10 +11,10 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from tests.support.client.fixtures import write_self_signed_certificate
 from tests.support.fake_peer import FakePeer, create_intervals, serve_peer
+from tests.support.http_server import authority, server, verifier
 from tests.support.tcp_relay import serve_relay
-from tests.unit.client.test_clients import write_self_signed_certificate
-from tests.unit.http.conftest import authority, server, verifier
 from topicring import Client, ClockSkewError, LocalCluster, OutcomeUnknownError, RequestExpiredError
 from topicring.model.manifest import Manifest
 from topicring.model.request_id import compute_guard_key

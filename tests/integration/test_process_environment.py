@@ -1,20 +1,17 @@
 """A peer's standard streams and signals."""
 
-import json
 import os
 import signal
 import subprocess
 import sys
-import time
-import urllib.request
 from pathlib import Path
 
 import psutil
 import pytest
 
+from tests.support.peer_processes import TIMEOUT, fetch_status
+from tests.support.waiting import wait_until
 from topicring import LocalCluster
-
-TIMEOUT = 120
 
 
 @pytest.fixture(scope="module")
@@ -36,22 +33,6 @@ def start_process(peer):
     for process in processes:
         process.kill()
         process.wait()
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + TIMEOUT
-    while not (result := condition()):
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
-    return result
-
-
-def fetch_status(peer):
-    try:
-        with urllib.request.urlopen(f"{peer.url}/v1/status", timeout=TIMEOUT) as response:
-            return json.load(response)
-    except OSError:
-        return None
 
 
 def catches_sigterm(pid):

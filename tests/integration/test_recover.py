@@ -8,12 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.integration.test_cluster_commands import (
-    VECTOR,
-    fetch_unready_reason,
-    is_ready,
-    wait_until,
-)
+from tests.support.cluster_commands import VECTOR, fetch_unready_reason, is_ready
+from tests.support.waiting import wait_until
 from topicring import Client, LocalCluster
 from topicring.model.errors import UnauthenticatedError, UnavailableError
 from topicring.server.control import send_command

@@ -9,14 +9,14 @@ import time
 import urllib.request
 from pathlib import Path
 
-from tests.integration.test_cluster_commands import (
+from tests.support.cluster_commands import (
     fetch_status,
     get_credentials_path,
     is_ready,
     is_token_refused,
     run_command,
-    wait_until,
 )
+from tests.support.waiting import wait_until
 from topicring import LocalCluster
 from topicring.trust.authority import Authority
 

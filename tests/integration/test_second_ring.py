@@ -12,13 +12,17 @@ from pathlib import Path
 import pytest
 from click.testing import CliRunner
 
-from tests.integration.test_cluster_commands import (
-    fetch_status,
-    fetch_unready_reason,
-    is_ready,
-    wait_until,
+from tests.support.cluster_commands import fetch_status, fetch_unready_reason, is_ready
+from tests.support.second_ring import (
+    kill_peers,
+    replace_ring,
+    restart_empty,
+    run_bootstrap,
+    set_seeds,
+    start_peers,
 )
-from tests.integration.test_trust_changes import run_command
+from tests.support.trust_commands import run_command
+from tests.support.waiting import wait_until
 from topicring import Client, LocalCluster
 from topicring.cli import trust_session
 from topicring.cli.main import main
@@ -29,46 +33,6 @@ from topicring.model.errors import TopicringError, UnavailableError
 from topicring.trust.authority import Authority
 from topicring.trust.founding_ticket import create_ticket
 from topicring.trust.ring_file import read_ring_file
-
-
-def run_bootstrap(directory, peers, *options, expected_exit_code=0):
-    arguments = ["bootstrap", "--exchange-dir", str(directory), *options]
-    result = CliRunner().invoke(main, [*arguments, *(peer.address for peer in peers)])
-    assert result.exit_code == expected_exit_code, result.output
-    return result.output
-
-
-def set_seeds(peer, *seeds):
-    if "--join" in peer.command:
-        del peer.command[peer.command.index("--join") :]
-    for seed in seeds:
-        peer.command += ["--join", seed.address]
-
-
-def kill_peers(cluster, peers):
-    for peer in peers:
-        cluster.kill_peer(peer.name)
-
-
-def start_peers(cluster, peers):
-    for peer in peers:
-        cluster.start_peer(peer.name)
-
-
-def restart_empty(cluster, peers):
-    """Afterwards, each has `--join` only to the first of `peers`."""
-    kill_peers(cluster, peers)
-    for peer in peers:
-        shutil.rmtree(peer.data_dir)
-        peer.find_watermark_path().unlink(missing_ok=True)
-        set_seeds(peer, *([] if peer is peers[0] else peers[:1]))
-        cluster.start_peer(peer.name)
-
-
-def replace_ring(cluster, founders):
-    restart_empty(cluster, founders)
-    run_bootstrap(cluster.exchange_dir, founders, "--replace-ring")
-    wait_until(lambda: all(map(is_ready, founders)))
 
 
 @pytest.fixture
@@ -258,9 +222,13 @@ def test_ring_whose_peers_are_all_empty_is_founded_again():
 def test_running_ring_is_not_replaced_from_any_copy_that_has_reached_it(directory, backup):
     with LocalCluster(peers=3, exchange_dir=directory) as cluster:
         run_command(backup, cluster.peers[0], "revoke")
-        for each, replace_ring in itertools.product((directory, backup), (False, True)):
+        for exchange_directory, is_replacing in itertools.product(
+            (directory, backup), (False, True)
+        ):
             with pytest.raises(TopicringError, match="already belongs to ring"):
-                LocalCluster(3, exchange_dir=each, name_prefix="new", replace_ring=replace_ring)
+                LocalCluster(
+                    3, exchange_dir=exchange_directory, name_prefix="new", replace_ring=is_replacing
+                )
 
 
 def test_new_cluster_replaces_a_ring_only_if_it_is_declared_lost(tmp_path, directory):

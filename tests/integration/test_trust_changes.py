@@ -14,13 +14,11 @@ import msgspec
 import pytest
 from click.testing import CliRunner
 
-from tests.integration.test_cluster_commands import (
-    is_ready,
-    is_token_refused,
-    wait_until,
-)
+from tests.support.cluster_commands import is_ready, is_token_refused
+from tests.support.institutions import create_institution
 from tests.support.open_bugs import mark_open_bug
-from tests.unit.trust.test_institutions import create_institution
+from tests.support.trust_commands import run_command
+from tests.support.waiting import wait_until
 from topicring import Client, LocalCluster
 from topicring.cli.main import main
 from topicring.cli.trust_session import TrustSession
@@ -29,13 +27,6 @@ from topicring.model.manifest import Manifest
 from topicring.trust import admission, replacement
 from topicring.trust.authority import Authority
 from topicring.trust.issuances import Issuance
-
-
-def run_command(directory, peer, *arguments, expected_exit_code=0):
-    options = ["--exchange-dir", str(directory), "--via", peer.address]
-    result = CliRunner().invoke(main, [*arguments, *options], catch_exceptions=False)
-    assert result.exit_code == expected_exit_code, result.output
-    return result.output
 
 
 def test_revocation_counts_no_revoked_or_stopped_voter():

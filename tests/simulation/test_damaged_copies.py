@@ -3,7 +3,7 @@
 import asyncio
 import math
 
-from tests.simulation.test_disk_faults import cut_power, get_voters, start_nodes, update_first_key
+from tests.support.simulation.disk_steps import cut_power, get_voters, start_nodes, update_first_key
 from tests.support.simulation.script import define_script_test
 
 

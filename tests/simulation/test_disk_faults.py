@@ -7,7 +7,13 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.test_reads_from_two_disks import commit_on_two_disks
+from tests.support.simulation.disk_steps import (
+    commit_on_two_disks,
+    cut_power,
+    get_voters,
+    start_nodes,
+    update_first_key,
+)
 from tests.support.simulation.election_operator import confirm_election
 from tests.support.simulation.invariants import check_stored_rows
 from tests.support.simulation.recovery_operator import recover_blocked_groups, recover_ranges
@@ -21,28 +27,6 @@ from topicring.protocol.membership_messages import FoundRequest, RemovalNotice
 from topicring.protocol.raft_state import Lineage, Recovery
 from topicring.raft.core.node import Node
 from topicring.storage.disk import Identity
-
-
-def get_voters(controller):
-    return controller.get_voters(controller.get_group_ids()[0])
-
-
-async def update_first_key(controller, node):
-    key = controller.client.history.keys[0]
-    await controller.update_key(key, node)
-    return key
-
-
-def cut_power(nodes):
-    for node in nodes:
-        node.host.power_off()
-    for node in nodes:
-        node.host.power_on()
-
-
-def start_nodes(nodes):
-    for node in nodes:
-        node.start()
 
 
 def get_recoveries(node):

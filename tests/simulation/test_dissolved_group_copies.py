@@ -4,13 +4,10 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_recovery import harness  # noqa: F401
-from tests.simulation.test_recovery_diverged_copies import restart_nodes
 from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.recovery_harness import sort_leader_last
+from tests.support.simulation.recovery_steps import restart_nodes
 from topicring.recovery import quarantine
-
-# ruff: noqa: F811
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_health import get_voters
+from tests.support.simulation.health_steps import get_voters
 from tests.support.simulation.interface import Shaper
 from tests.support.simulation.script import define_script_test, run_script
 

@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_disk_faults import cut_power, start_nodes
+from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys
+from tests.support.simulation.recovery_steps import damage_disks, resume_nodes
 from tests.support.simulation.script import skip_fence_check
 
 
@@ -15,14 +16,6 @@ def harness(monkeypatch):
         yield RecoveryHarness(0, monkeypatch)
 
 
-def damage_disks(nodes, images=None, keeps_watermarks=False):
-    for node in nodes:
-        node.kill()
-        node.drive.restore(images[node]) if images else node.drive.wipe()
-    if not keeps_watermarks:
-        cut_power(nodes)
-
-
 async def check_no_election(stale_nodes, current_nodes):
     for node in current_nodes:
         node.host.pause(stop_clock=False)
@@ -30,11 +23,6 @@ async def check_no_election(stale_nodes, current_nodes):
     for _ in range(40):
         await asyncio.sleep(1)
         assert not any(node.is_leader for node in stale_nodes)
-
-
-def resume_nodes(nodes):
-    for node in nodes:
-        node.host.resume()
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from tests.simulation.test_disk_faults import cut_power, start_nodes
+from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.election_operator import wait_for_election
 from tests.support.simulation.run import apply_load, run_scenario
 from tests.support.simulation.scenario import build_plain_scenario

@@ -4,16 +4,13 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_disk_faults import cut_power
-from tests.simulation.test_election_evidence import resume_nodes
-from tests.simulation.test_rival_forks import (
+from tests.support.simulation.disk_steps import cut_power
+from tests.support.simulation.fork_steps import (
     form_second_group,
     grow_from_cold_backup,
-    harness,  # noqa: F401
 )
 from tests.support.simulation.recovery_harness import get_keys
-
-# ruff: noqa: F811
+from tests.support.simulation.recovery_steps import resume_nodes
 
 
 async def create_forks(harness, is_upgraded):

@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_repair import TIMEOUT
 from tests.support.simulation.script import run_script
 from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.steps import Abort, Reserve
@@ -43,4 +42,4 @@ def test_last_older_group_keeps_its_range_while_2_voters_are_down(older_count):
         await exchange.wait_until(lambda: all(node.is_ready for node in exchange.nodes.values()))
 
     older_names = [f"p{5 + index}" for index in range(older_count)]
-    run_script(restart_voters, (5, 5), older_names=older_names, **TIMEOUT)
+    run_script(restart_voters, (5, 5), older_names=older_names, convergence_timeout=120.0)

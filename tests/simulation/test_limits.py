@@ -5,16 +5,16 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.test_health import get_key, get_voters, limit_write_stall, register_batch
+from tests.support.simulation.health_steps import (
+    get_key,
+    get_voters,
+    limit_write_stall,
+    register_batch,
+)
+from tests.support.simulation.limit_steps import set_available_memory
 from tests.support.simulation.script import define_script_test
 from topicring.model.errors import InsufficientStorageError
 from topicring.storage.errors import DiskFailedError
-
-
-def set_available_memory(node, byte_count):
-    node.peer.runtime.available_memory = byte_count
-    for _ in range(64):  # As large writes would, which cause a measurement.
-        node.replica.space.record_command(None)
 
 
 @define_script_test(6)

@@ -8,7 +8,7 @@ import os
 
 import pytest
 
-from tests.simulation.test_disk_faults import cut_power, start_nodes
+from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.run import apply_load, run_scenario
 from tests.support.simulation.scenario import build_plain_scenario
 

@@ -4,13 +4,10 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.support.simulation.recovery_harness import get_keys, sort_leader_last
 from topicring.model.errors import ClockSkewError, RequestExpiredError
 from topicring.model.request_id import generate_request_id, get_issue_time
 from topicring.protocol.replica_messages import RowOutcome
-
-# ruff: noqa: F811
 
 
 def create_request_id(node, lead=0.0):

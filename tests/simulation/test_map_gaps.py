@@ -1,10 +1,9 @@
 import asyncio
 
-from tests.simulation.test_election_evidence import resume_nodes
-from tests.simulation.test_returning_majority import return_majority_during_recovery
-from tests.simulation.test_rival_forks import create_rival_forks
+from tests.support.simulation.fork_steps import create_rival_forks
 from tests.support.simulation.recovery_harness import RecoveryHarness
 from tests.support.simulation.recovery_operator import execute_plan, preview_recovery
+from tests.support.simulation.recovery_steps import resume_nodes, return_majority_during_recovery
 from tests.support.simulation.script import define_script_test
 from topicring.cli.status import summarize_ring
 from topicring.server.metrics import Metrics

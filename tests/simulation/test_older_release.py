@@ -4,11 +4,8 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.support.simulation.recovery_harness import LEADER_LOSS_DELAY, sort_leader_last
 from topicring.transport.frames import PROTOCOL_VERSION
-
-# ruff: noqa: F811
 
 
 @pytest.mark.parametrize("way", ["readmission", "same id", "recovery election"])

@@ -7,8 +7,8 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.test_source_deletion import Portal
 from tests.support.simulation.script import define_script_test, run_script
+from tests.support.simulation.write_steps import Portal
 from topicring.client.refusals import is_state_dependent
 from topicring.coordinator import source_deletion
 from topicring.model.errors import InvalidRequestError, NotFoundError, UnavailableError

@@ -1,7 +1,6 @@
 """With 3 voters, a write on the 2 disks of a majority is lost with them."""
 
 import asyncio
-from unittest import mock
 
 import numpy as np
 import pytest
@@ -14,11 +13,7 @@ from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.query import Query
 from topicring.protocol.commands import Eviction, FloorCorrection, StrictEviction
 from topicring.protocol.replica_messages import SELECT, SelectRequest
-from topicring.raft.core.leader import Leader
 from topicring.recovery.service import _confirm_leadership
-
-# As a new leader does with the entries that it finds, and one of release 0.4.0 with all.
-commit_on_two_disks = mock.patch.object(Leader, "_limit_commit_by_copies", lambda _, index: index)
 
 
 @pytest.mark.parametrize("is_durable", [True, False])

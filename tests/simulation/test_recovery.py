@@ -4,7 +4,6 @@ import asyncio
 import collections
 import dataclasses
 import itertools
-import os
 import re
 from unittest import mock
 
@@ -15,13 +14,13 @@ from tests.support.simulation.loop import ProcessKilledError
 from tests.support.simulation.network import Partition
 from tests.support.simulation.recovery_harness import (
     LEADER_LOSS_DELAY,
-    RecoveryHarness,
     execute_plan,
     get_keys,
     get_replica,
     preview_recovery,
     sort_leader_last,
 )
+from tests.support.simulation.recovery_steps import SEED_COUNT
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
 from topicring.gossip.gossip import Gossip
 from topicring.gossip.store import GossipStore
@@ -29,14 +28,6 @@ from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.protocol.handoff_messages import PROPOSE_STEP, StepRequest
 from topicring.protocol.steps import Handoff, Participant, Reserve, SourcePhase, TargetPhase
 from topicring.recovery import planner, procedure
-
-# If set, the number of seeds for a long run, which also covers every handoff case.
-SEED_COUNT = int(os.environ.get("TOPICRING_RECOVERY_SEEDS", "0"))
-
-
-@pytest.fixture(params=range(SEED_COUNT or 1))
-def harness(request, monkeypatch):
-    return RecoveryHarness(request.param, monkeypatch)
 
 
 def test_recovery_is_refused_while_a_majority_is_reachable(harness):

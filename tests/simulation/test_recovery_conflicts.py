@@ -5,7 +5,6 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.test_recovery import SEED_COUNT
 from tests.support.simulation.dispute_support import check_dispute, keep_side
 from tests.support.simulation.network import Partition
 from tests.support.simulation.recovery_harness import (
@@ -13,6 +12,7 @@ from tests.support.simulation.recovery_harness import (
     RecoveryHarness,
     get_replica,
 )
+from tests.support.simulation.recovery_steps import SEED_COUNT
 from topicring.recovery import procedure
 
 

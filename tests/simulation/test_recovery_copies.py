@@ -5,7 +5,6 @@ import math
 
 import pytest
 
-from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.support.simulation.recovery_harness import (
     LEADER_LOSS_DELAY,
     get_keys,
@@ -13,13 +12,12 @@ from tests.support.simulation.recovery_harness import (
     preview_recovery,
     sort_leader_last,
 )
+from tests.support.simulation.recovery_steps import split_without_one_member
 from topicring.membership.joiner import Joiner
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.raft.core.errors import StateRollbackError
 from topicring.raft.driver.snapshots import SnapshotManager
 from topicring.recovery import quarantine
-
-# ruff: noqa: F811
 
 
 def test_recovery_is_refused_while_the_only_copies_are_on_failed_disks(harness):
@@ -54,20 +52,6 @@ def test_a_repeated_recovery_waits_for_the_disk_with_the_best_copy(harness):
         assert takeover.peer == best.name
         harness.add_nodes(3)
         await harness.check_nothing_is_lost()
-
-
-async def split_without_one_member(harness, group_count):
-    """Return a stopped peer with a copy of all keys, and the groups that own them now."""
-    [nodes] = await harness.start_groups(1)
-    stale = sort_leader_last(nodes)[0]
-    stale.decommission()
-    harness.add_nodes(1)
-    harness.is_balancing = True
-    for _ in range(group_count - 1):
-        await harness.add_group()
-    harness.is_balancing = False
-    await harness.wait_until_settled()
-    return stale, harness.get_groups()
 
 
 def test_an_older_member_restores_the_keys_that_its_group_gave_away(harness):

@@ -4,9 +4,14 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_election_evidence import resume_nodes
 from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
 from tests.support.simulation.recovery_operator import execute_plan, preview_recovery
+from tests.support.simulation.recovery_steps import (
+    register_later_rows,
+    restart_nodes,
+    resume_nodes,
+    roll_back_majority,
+)
 from topicring.fencing.quarantine_store import CopyOrigin
 from topicring.model.errors import UnavailableError
 from topicring.replica.state import history
@@ -15,38 +20,6 @@ from topicring.replica.state import history
 @pytest.fixture
 def harness(monkeypatch):
     return RecoveryHarness(0, monkeypatch)
-
-
-async def roll_back_majority(harness, write_count=1, has_election=False):
-    """Return the 3 rolled-back voters, the 2 paused ones, and the keys that those store.
-
-    With `has_election`, the lost writes are of the term that the rolled-back voters then start.
-    """
-    # The restarted voters need the second group for their `FenceCheck`.
-    voters, _ = map(sort_leader_last, await harness.start_groups(2))
-    paused, resumed = voters[:2], voters[2:]
-    snapshots = {node: (node.drive.image, dict(node.drive.watermarks)) for node in resumed}
-    if has_election:
-        await restart_nodes(resumed)
-        await harness.wait_until(lambda: any(node.is_leader for node in voters))
-    for _ in range(write_count):
-        await harness.register_rows(10)
-    await asyncio.sleep(2)
-    keys = get_keys(paused[0])
-    harness.exchange.monitor.observe_replica = lambda _: None  # It requires a single history.
-    for node in paused:
-        node.host.pause(stop_clock=False)
-    for node in resumed:
-        node.kill()
-    await asyncio.sleep(1)
-    for node, (image, watermarks) in snapshots.items():
-        node.drive.image = image
-        node.drive.watermarks.update(watermarks)
-        node.start()
-    await harness.wait_until(lambda: any(node.is_leader for node in resumed))
-    await asyncio.sleep(2)
-    assert set(get_keys(resumed[0])) < set(keys)
-    return resumed, paused, keys
 
 
 async def quarantine_diverged_copies(harness, resumed, paused):
@@ -60,22 +33,6 @@ async def quarantine_diverged_copies(harness, resumed, paused):
     harness.destroy_nodes(lost)
     await asyncio.sleep(15)
     return survivor
-
-
-async def register_later_rows(harness, node, write_count):
-    """Return the keys of `node` afterwards."""
-    for _ in range(write_count):
-        assert await harness.client.send_write(harness.create_registration(10), node=node)
-    await asyncio.sleep(2)
-    return get_keys(node)
-
-
-async def restart_nodes(nodes):
-    for node in nodes:
-        node.kill()
-    await asyncio.sleep(1)
-    for node in nodes:
-        node.start()
 
 
 async def leave_one_copy_of_each_history(harness, resumed, paused):

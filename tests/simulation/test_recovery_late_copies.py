@@ -5,8 +5,6 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation.test_recovery import harness  # noqa: F401
-from tests.simulation.test_retained_copies import lose_other_group
 from tests.support.simulation.disk import SimulatedDisk
 from tests.support.simulation.network import SimulatedNetwork
 from tests.support.simulation.recovery_harness import (
@@ -16,12 +14,11 @@ from tests.support.simulation.recovery_harness import (
     preview_recovery,
     sort_leader_last,
 )
+from tests.support.simulation.recovery_steps import lose_other_group
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.raft.driver.snapshots import SnapshotManager
 from topicring.storage.errors import DiskFailedError
 from topicring.transport.endpoint import Endpoint
-
-# ruff: noqa: F811
 
 
 async def check_late_return(harness, returning, delay=0.0):

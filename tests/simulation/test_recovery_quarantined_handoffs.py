@@ -4,12 +4,9 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.support.simulation.dispute_support import start_handoff
 from tests.support.simulation.recovery_harness import sort_leader_last
 from topicring.protocol.steps import SourcePhase, TargetPhase
-
-# ruff: noqa: F811
 
 
 @pytest.mark.parametrize("phase", [*SourcePhase, *TargetPhase], ids=lambda phase: phase.name)

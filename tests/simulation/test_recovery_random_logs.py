@@ -4,17 +4,14 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_recovery import harness  # noqa: F401
-from tests.simulation.test_recovery_diverged_copies import (
+from tests.support.simulation.recovery_harness import preview_recovery, sort_leader_last
+from tests.support.simulation.recovery_steps import (
     register_later_rows,
     restart_nodes,
     roll_back_majority,
 )
-from tests.support.simulation.recovery_harness import preview_recovery, sort_leader_last
 from topicring.model.errors import UnavailableError
 from topicring.replica.state import history
-
-# ruff: noqa: F811
 
 
 def test_recovery_needs_no_choice_without_a_rollback(harness, monkeypatch):

@@ -2,27 +2,11 @@ import asyncio
 from unittest import mock
 
 from tests.support.simulation.script import define_script_test
+from tests.support.simulation.write_steps import delete_absent_key
 from topicring.coordinator.leader_locator import LeaderLocator
 from topicring.model.clocks import LEASE_DURATION
-from topicring.model.errors import InvalidRequestError, OutcomeUnknownError, TopicringError
-from topicring.protocol.replica_messages import WRITE, Deletion, RowOutcome, WriteRequest
-
-
-async def delete_absent_key(controller, node, may_relay, key=None):
-    """Return the reply or the error of `node`, which is in the first group."""
-    own_id, other_id = controller.get_group_ids()
-    caller = controller.get_voters(other_id)[0]
-
-    async def call_node():
-        request_id = int(1000 * caller.peer.runtime.get_wall_time()).to_bytes(6) + bytes(10)
-        deletion = Deletion(request_id, key or controller.get_interval(own_id).start, None)
-        request = WriteRequest(deletion, 0.5, may_relay)
-        try:
-            return await caller.peer.endpoint.call(node.info, WRITE, request, 2.0)
-        except TopicringError as error:
-            return error
-
-    return await caller.process.run(call_node())
+from topicring.model.errors import InvalidRequestError, OutcomeUnknownError
+from topicring.protocol.replica_messages import RowOutcome
 
 
 @define_script_test(5, 5)

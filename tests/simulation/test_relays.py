@@ -2,8 +2,8 @@
 
 import asyncio
 
-from tests.simulation.test_health import get_voters, register_batch
 from tests.support.open_bugs import mark_open_bug
+from tests.support.simulation.health_steps import get_voters, register_batch
 from tests.support.simulation.interface import Shaper
 from tests.support.simulation.network import Partition
 from tests.support.simulation.run import apply_load, run_scenario

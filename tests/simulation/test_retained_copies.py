@@ -4,20 +4,9 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_recovery import harness  # noqa: F401
-from tests.simulation.test_recovery_copies import split_without_one_member
 from tests.support.simulation.recovery_harness import get_keys, sort_leader_last
+from tests.support.simulation.recovery_steps import lose_other_group, split_without_one_member
 from topicring.model.errors import UnavailableError
-
-# ruff: noqa: F811
-
-
-async def lose_other_group(harness):
-    """Return a stopped peer with all keys, and the lost group to which its own gave some."""
-    stale, groups = await split_without_one_member(harness, 2)
-    [lost] = (x for x in groups if x[0].stored_identity.group_id != stale.stored_identity.group_id)
-    harness.destroy_nodes(lost)
-    return stale, lost
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -4,12 +4,9 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.support.simulation.recovery_harness import get_keys, sort_leader_last
 from topicring.fencing.retention import OWNER_CHECK_PERIOD
 from topicring.raft.core import sender
-
-# ruff: noqa: F811
 
 
 async def move_keys(harness, source, target):

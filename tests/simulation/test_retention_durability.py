@@ -5,7 +5,6 @@ import math
 
 import pytest
 
-from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.support.simulation.disk import SimulatedDisk
 from tests.support.simulation.recovery_harness import (
     LEADER_LOSS_DELAY,
@@ -16,8 +15,6 @@ from tests.support.simulation.recovery_harness import (
 from topicring.fencing.quarantine_store import QuarantineStore
 from topicring.model.errors import UnavailableError
 from topicring.storage.errors import DiskFailedError
-
-# ruff: noqa: F811
 
 
 async def lose_keys_of_stopped_member(harness, needs_snapshot):

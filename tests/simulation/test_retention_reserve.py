@@ -2,11 +2,8 @@
 
 import asyncio
 
-from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.support.simulation.recovery_harness import get_keys, sort_leader_last
 from topicring.replica.space import IDLE_CHECK_PERIOD
-
-# ruff: noqa: F811
 
 
 def test_a_retained_copy_leaves_the_reserve_of_a_live_range_free(harness):

@@ -5,17 +5,14 @@ from dataclasses import replace
 
 import pytest
 
-from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.dispute_support import check_dispute, keep_side
 from tests.support.simulation.election_operator import confirm_election
 from tests.support.simulation.history import ViolationError
 from tests.support.simulation.network import Partition
 from tests.support.simulation.recovery_harness import LEADER_LOSS_DELAY, get_keys, sort_leader_last
+from tests.support.simulation.recovery_steps import return_majority_during_recovery
 from topicring.curve.interval import KEY_SPACE
-from topicring.model.errors import UnavailableError
-
-# ruff: noqa: F811
 
 
 @pytest.mark.parametrize(
@@ -148,23 +145,6 @@ def test_a_pause_needs_the_absent_voter_if_that_may_have_recovered(harness, reas
             await asyncio.gather(*(host.suspend_processes(60) for host in hosts))
         await asyncio.sleep(30)
         assert not any(node.is_ready for node in others)
-
-
-async def return_majority_during_recovery(harness, delay):
-    """Return the group's nodes, and the one whose recovery has failed."""
-    [nodes] = await harness.start_groups(1)
-    stale, *majority = sort_leader_last(nodes)
-    stale.kill()
-    await harness.register_rows(20)
-    harness.destroy_nodes(majority)
-    stale.start()
-    recovery = asyncio.ensure_future(harness.recover_ranges(stale))
-    await harness.wait_until(lambda: stale.peer and stale.peer.membership.fences.fences)
-    await asyncio.sleep(delay)
-    harness.restore_nodes(majority)
-    with pytest.raises(UnavailableError, match="has changed since the survey"):
-        await recovery
-    return nodes, stale
 
 
 @pytest.mark.parametrize("delay", [0.0, 10.0, 14.0])

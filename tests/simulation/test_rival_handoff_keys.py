@@ -5,16 +5,13 @@ import contextlib
 
 import pytest
 
-from tests.simulation.test_recovery import harness  # noqa: F401
-from tests.simulation.test_rival_recoveries import order_generations  # noqa: F401
 from tests.support.simulation.dispute_support import check_dispute, keep_side, start_handoff
 from tests.support.simulation.recovery_harness import get_keys, get_replica, sort_leader_last
+from tests.support.simulation.recovery_steps import order_generations  # noqa: F401
 from topicring.model.request_id import generate_request_id
 from topicring.model.ring import COPY_COUNT
 from topicring.protocol.membership_messages import MemberStatus, MemberStatusReply
 from topicring.protocol.steps import SourcePhase, TargetPhase
-
-# ruff: noqa: F811
 
 
 async def delete_key(harness, node, key):

@@ -4,21 +4,10 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.support.simulation.dispute_support import check_dispute, keep_side
 from tests.support.simulation.recovery_harness import get_keys, preview_recovery, sort_leader_last
+from tests.support.simulation.recovery_steps import order_generations  # noqa: F401
 from topicring.model.errors import UnavailableError
-from topicring.recovery import procedure
-
-# ruff: noqa: F811
-
-
-@pytest.fixture(autouse=True, params=[(1_100_000, 1_900_000), (1_900_000, 1_100_000)])
-def order_generations(request, monkeypatch):
-    increments, draw = iter(request.param), procedure._draw_generation_increment
-    monkeypatch.setattr(
-        procedure, "_draw_generation_increment", lambda rng: next(increments, 0) or draw(rng)
-    )
 
 
 async def create_rivals(harness, row_counts):

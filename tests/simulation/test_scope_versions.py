@@ -2,14 +2,11 @@
 
 import asyncio
 
-from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.support.simulation.recovery_harness import get_keys, sort_leader_last
 from topicring.model.errors import TooLargeError
 from topicring.model.request_id import add_request_scope, generate_request_id
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.protocol.request_records import SCOPE_OFFSET
-
-# ruff: noqa: F811
 
 
 def generate_scoped_id(node):

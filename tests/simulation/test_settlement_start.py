@@ -4,11 +4,8 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.curve.interval import KEY_SPACE
 from topicring.fencing.fence import Fence
-
-# ruff: noqa: F811
 
 
 def build_fence(generation, known_generations=None, resolves_conflict=False):

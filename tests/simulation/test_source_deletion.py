@@ -2,50 +2,15 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_reads_from_two_disks import commit_on_two_disks
+from tests.support.simulation.disk_steps import commit_on_two_disks
 from tests.support.simulation.recovery_operator import recover_blocked_groups
 from tests.support.simulation.script import define_script_test
+from tests.support.simulation.write_steps import Portal
 from topicring.client.refusals import is_state_dependent
 from topicring.coordinator import source_deletion
-from topicring.coordinator.source_deletion import SourceSelector
 from topicring.model.errors import InvalidRequestError, NotFoundError, UnavailableError
-from topicring.model.request_id import compute_guard_key, generate_request_id
+from topicring.model.request_id import compute_guard_key
 from topicring.protocol.replica_messages import RowOutcome
-
-
-class Portal:
-    """Writes one source through a peer of the first group, and records that for the checker."""
-
-    def __init__(self, controller):
-        self.controller = controller
-        self.group_ids = controller.get_group_ids()
-        self.node = controller.get_voters(self.group_ids[0])[0]
-        self.keys = []
-
-    def generate_request_id(self):
-        runtime = self.node.peer.runtime
-        return generate_request_id(runtime.get_wall_time(), runtime.rng)
-
-    async def register_source(self, group_index):
-        controller, client = self.controller, self.controller.client
-        neighbour = controller.get_key(controller.get_interval(self.group_ids[group_index]))
-        vector = client.history.get_vector(neighbour)
-        request = client.create_registration("lab", [vector], ["s"])
-        await controller.send_write(request, self.node)
-        self.keys.append(request.writes[0].key)
-        return self.keys[-1]
-
-    async def delete_source(self, request_id, kept_key=None, publisher="lab", **options):
-        history = self.controller.client.history
-        selector = SourceSelector(publisher, "s", kept_key, **options)
-        # The checker must allow for a deletion of each; the tests assert which took effect.
-        history.begin_attempt([history.add_write(key, None) for key in self.keys])
-        deletion = self.node.peer.coordinator.delete_source(selector, request_id, 6.0)
-        return await self.node.process.run(deletion)
-
-    async def has_key(self, key):
-        lookup = self.node.peer.coordinator.get_descriptor(key, 5.0)
-        return bool(len(await self.node.process.run(lookup)))
 
 
 @define_script_test(5, 5)

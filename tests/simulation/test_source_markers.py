@@ -6,9 +6,9 @@ from unittest import mock
 import pytest
 
 from tests.simulation.test_disk_reserve import fill_disks
-from tests.simulation.test_source_deletion import Portal
 from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
 from tests.support.simulation.script import define_script_test, run_script
+from tests.support.simulation.write_steps import Portal
 from topicring.balancing.balancer import build_split_cut
 from topicring.balancing.cuts import find_edge
 from topicring.coordinator.source_deletion import SourceSelector

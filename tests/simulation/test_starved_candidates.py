@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_health import get_impairment, get_voters, limit_write_stall
+from tests.support.simulation.health_steps import get_impairment, get_voters, limit_write_stall
 from tests.support.simulation.script import run_script
 
 

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_disk_faults import cut_power, start_nodes
+from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.script import define_script_test, run_script
 
 

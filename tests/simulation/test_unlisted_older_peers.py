@@ -5,12 +5,9 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.support.open_bugs import mark_open_bug
 from topicring.server.views import describe_ring
 from topicring.transport.frames import PROTOCOL_VERSION
-
-# ruff: noqa: F811
 
 
 async def add_groupless_peer(harness, version):

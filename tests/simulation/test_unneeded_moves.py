@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.test_health import get_voters, limit_write_stall
+from tests.support.simulation.health_steps import get_voters, limit_write_stall
 from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.script import define_script_test, run_script
 from topicring.balancing.placement import SLOW_APPENDS_FAILED_AFTER

@@ -1,8 +1,8 @@
 import asyncio
 from unittest import mock
 
-from tests.simulation.test_relayed_writes import delete_absent_key
 from tests.support.simulation.script import define_script_test
+from tests.support.simulation.write_steps import delete_absent_key
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.runtime.overload import TARGET_LAG, OverloadMonitor
 

@@ -9,6 +9,7 @@ from tests.support.simulation.disk import Drive, SimulatedDisk
 from tests.support.simulation.host import Host
 from tests.support.simulation.network import Fabric, SimulatedNetwork
 from tests.support.simulation.runtime import SimulatedRuntime
+from tests.support.waiting import wait_until_async
 from topicring.gossip.gossip import Gossip
 from topicring.model.manifest import Manifest
 from topicring.model.ring import VOTER_COUNT, Member, PeerInfo, RangeLoad, RangeRecord, generate_id
@@ -107,9 +108,7 @@ class GossipRing:
     async def wait_until(self, condition, timeout):
         """Return the virtual seconds until `condition` holds."""
         start = self.scheduler.now
-        async with asyncio.timeout(timeout):
-            while not condition():
-                await asyncio.sleep(POLL_INTERVAL)
+        await wait_until_async(condition, timeout, POLL_INTERVAL)
         return self.scheduler.now - start
 
     async def wait_until_known(self, timeout, nodes=None):

@@ -78,3 +78,7 @@ def build_registration(issue_time_ms, rows):
 
 def build_deletion(issue_time_ms, rows, publisher="alice"):
     return Deletion(build_request_id(issue_time_ms), rows.keys.tobytes(), publisher)
+
+
+ROWS = generate_rows(6)
+DAY_MS = 86_400_000

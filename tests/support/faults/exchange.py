@@ -1,7 +1,6 @@
 """A `LocalCluster` under recorded load, with process faults and a final check of the promises."""
 
 import asyncio
-import inspect
 import os
 import shutil
 import signal
@@ -16,6 +15,7 @@ from tests.support.faults.checker import Checker, count_outcomes
 from tests.support.faults.history import History, Query, contains_id, create_header, save_history
 from tests.support.faults.recorder import Recorder, create_idempotency_key, create_session
 from tests.support.faults.workload import Workload, create_topics
+from tests.support.waiting import wait_until_async
 from topicring import LocalCluster
 
 # Both are far above the usual durations, so that a loaded machine does not fail a test.
@@ -26,13 +26,7 @@ TOPICRING = (sys.executable, "-m", "topicring")
 
 async def wait_until(condition, description, interval=0.1):
     """Poll `condition`, which may be asynchronous, and return its first true result."""
-    deadline = time.monotonic() + CONDITION_TIMEOUT
-    while time.monotonic() < deadline:
-        result = condition()
-        if result := await result if inspect.isawaitable(result) else result:
-            return result
-        await asyncio.sleep(interval)
-    raise TimeoutError(f"not true after {CONDITION_TIMEOUT} seconds: {description}")
+    return await wait_until_async(condition, CONDITION_TIMEOUT, interval, description)
 
 
 async def run_command(*arguments, program=TOPICRING):

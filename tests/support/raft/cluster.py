@@ -8,6 +8,7 @@ from tests.support.simulation.host import Host
 from tests.support.simulation.network import Fabric, SimulatedNetwork
 from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.scheduler import Scheduler
+from tests.support.waiting import wait_until_async
 from topicring.model.manifest import Manifest
 from topicring.model.ring import Member, PeerInfo
 from topicring.protocol.state_size import StateSize
@@ -162,10 +163,7 @@ class Cluster:
         return servers
 
     async def wait_until(self, condition, timeout=20.0):
-        async with asyncio.timeout(timeout):
-            while not (result := condition()):
-                await asyncio.sleep(0.005)
-        return result
+        return await wait_until_async(condition, timeout, 0.005)
 
     async def wait_for_leader(self):
         return await self.wait_until(

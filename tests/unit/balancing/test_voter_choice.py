@@ -5,7 +5,7 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.balancing.test_placement import (
+from tests.support.balancing.placement import (
     LEADER_ID,
     build_states,
     count_regions,

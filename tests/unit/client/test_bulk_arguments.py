@@ -7,9 +7,6 @@ from types import MappingProxyType
 import pytest
 
 import topicring
-from tests.unit.client.test_clients import client, client_type
-
-__all__ = ["client", "client_type"]
 
 
 @pytest.mark.parametrize("mapping_type", [UserDict, MappingProxyType])

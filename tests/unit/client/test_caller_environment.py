@@ -21,12 +21,9 @@ import pytest
 from multidict import MultiDict
 
 import topicring
-from tests.unit.client.test_clients import client, client_type
 from topicring import AsyncClient, Client
 from topicring.client import queries
 from topicring.client.encoding import copy_as_json, copy_filter, encode_body
-
-__all__ = ["client", "client_type"]
 
 EXACT_FLOAT32 = 0.10000000149011612
 

@@ -18,49 +18,14 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
-from cryptography import x509
-from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
 
 import topicring
+from tests.support.client.fixtures import write_self_signed_certificate
 from tests.support.fake_peer import FakePeer, create_intervals, serve_peer
 from topicring import AsyncClient, Client
 from topicring.client.effects import TransportFailure
 from topicring.client.sync_transport import SyncTransport
 from topicring.server.http.server import HttpServer
-
-
-class BlockingAdapter:
-    """Gives `AsyncClient` the interface of `Client`, so that one test covers both."""
-
-    def __init__(self, *arguments, **settings):
-        self._client = AsyncClient(*arguments, **settings)
-        self._runner = asyncio.Runner()
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *exception_info):
-        self._runner.run(self._client.__aexit__(*exception_info))
-        self._runner.close()
-
-    def __getattr__(self, name):
-        async def call_method(*arguments, **options):
-            result = getattr(self._client, name)(*arguments, **options)
-            return [item async for item in result] if inspect.isasyncgen(result) else await result
-
-        return lambda *arguments, **options: self._runner.run(call_method(*arguments, **options))
-
-
-@pytest.fixture(params=[Client, BlockingAdapter])
-def client_type(request):
-    return request.param
-
-
-@pytest.fixture
-def client(client_type, server):
-    with client_type(server.url, token=server.token) as client:
-        yield client
 
 
 def test_single_operations(client):
@@ -235,20 +200,6 @@ def test_deletion_with_a_lost_response_stays_unknown(client, server, monkeypatch
     with pytest.raises(topicring.OutcomeUnknownError):
         client.delete(descriptor_id)
     assert server.coordinator.rows == {}
-
-
-def write_self_signed_certificate(path):
-    key = ec.generate_private_key(ec.SECP256R1())
-    name = x509.Name.from_rfc4514_string("CN=localhost")
-    validity = datetime.datetime(2020, 1, 1), datetime.datetime(2120, 1, 1)
-    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, *validity)
-    alternative_name = x509.SubjectAlternativeName([x509.DNSName("localhost")])
-    certificate = builder.add_extension(alternative_name, False).sign(key, hashes.SHA256())
-    pem = serialization.Encoding.PEM
-    key_bytes = key.private_bytes(
-        pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-    )
-    path.write_bytes(certificate.public_bytes(pem) + key_bytes)
 
 
 def test_https_verifies_the_certificate(client_type, authority, verifier, tmp_path):

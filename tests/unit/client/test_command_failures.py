@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from tests.unit.client.test_commands import run_command
+from tests.support.client.commands import run_command
 from topicring import ForbiddenError, OutcomeUnknownError, RequestExpiredError
 from topicring.client import procedures
 

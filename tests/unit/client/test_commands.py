@@ -4,16 +4,13 @@ import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
+from tests.support.client.commands import run_command
 from tests.support.fake_peer import create_intervals, create_record
 from topicring.cli.main import main
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.impairment import Impairment
 
-
-@pytest.fixture
-def run_command(server):
-    runner = CliRunner(env={"TOPICRING_URL": server.url, "TOPICRING_TOKEN": server.token})
-    return lambda *arguments: runner.invoke(main, arguments, catch_exceptions=False, color=True)
+__all__ = ["run_command"]
 
 
 @pytest.mark.parametrize("vector", ["-1,0.5,0", "-1 .5 0", "[-1, 0.5, 0]", "v0=-1, Sea Level=0.5"])

@@ -5,8 +5,7 @@ import socket
 
 import pytest
 
-from tests.unit.client.test_resent_requests import create_forwarded_error
-from tests.unit.client.test_retry import ScriptedShell
+from tests.support.client.scripted_replies import ScriptedShell, create_forwarded_error
 from topicring.client.refusals import is_state_dependent, may_have_accepted_token
 from topicring.model import error_texts, errors
 from topicring.model.manifest import Manifest

@@ -2,12 +2,8 @@
 
 import pytest
 
-from tests.unit.client.test_clients import client_type
-from tests.unit.client.test_write_outcomes import proxied_server
 from topicring import BulkWriteError
 from topicring.model.errors import InsufficientStorageError
-
-__all__ = ["client_type", "proxied_server"]
 
 ROW_COUNT = 40
 VECTORS = [[1, 2, index] for index in range(ROW_COUNT)]

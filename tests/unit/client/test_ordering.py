@@ -10,10 +10,9 @@ import numpy as np
 import pytest
 
 import topicring
+from tests.support.client.scripted_replies import ScriptedShell, create_batch_response, create_error
 from tests.support.fake_peer import create_intervals
-from tests.unit.client.test_clients import client, client_type
-from tests.unit.client.test_retry import ScriptedShell, create_batch_response, create_error
-from tests.unit.transport.test_sockets import build_address_infos, drop_connections
+from tests.support.sockets import build_address_infos, drop_connections
 from topicring import AsyncClient, Client
 from topicring.client import async_transport
 from topicring.client.effects import HttpResponse
@@ -21,8 +20,6 @@ from topicring.client.ordering import BatchIdentity
 from topicring.client.sync_transport import SyncTransport
 from topicring.model.api import RegisterRequest
 from topicring.server.http.server import HttpServer
-
-__all__ = ["client", "client_type"]
 
 
 @pytest.mark.parametrize("later_vector", [[1, 2, 3], [1, 2, 3 + 1e-12]])

@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from tests.unit.client.test_retry import ScriptedShell, create_error
+from tests.support.client.scripted_replies import ScriptedShell, create_error
 from topicring.client import queries
 from topicring.client.effects import HttpResponse
 from topicring.model.api import QueryRequest

@@ -2,36 +2,22 @@
 
 import functools
 import hashlib
-import json
 import ssl
 
 import pytest
 
+from tests.support.client.fixtures import write_self_signed_certificate
+from tests.support.client.scripted_replies import ScriptedShell, create_forwarded_error
+from tests.support.client.write_outcomes import create_id_response, delete_source, settle_writes
 from tests.support.fake_peer import FakePeer, serve_peer
 from tests.support.tcp_relay import serve_relay
-from tests.unit.client.test_clients import client_type, write_self_signed_certificate
-from tests.unit.client.test_retry import ScriptedShell
-from tests.unit.client.test_write_outcomes import (
-    create_id_response,
-    delete_source,
-    proxied_server,
-    settle_writes,
-)
 from topicring import BulkWriteError, Client
-from topicring.client.effects import HttpResponse
 from topicring.model import errors
 from topicring.model.connection_id import compute_connection_id
 from topicring.model.manifest import Manifest
 from topicring.server.http import connections, responses
 from topicring.trust.authority import Authority
 from topicring.trust.revocation import RevocationList
-
-__all__ = ["client_type", "proxied_server"]
-
-
-def create_forwarded_error(error_type, message):
-    body = json.dumps({"error": {"code": error_type.code, "message": message}}).encode()
-    return HttpResponse(error_type.http_status, body, is_direct=False)
 
 
 def test_revocation_between_two_copies_gives_an_unknown_outcome(

@@ -4,8 +4,8 @@ import os
 
 import pytest
 
-from tests.unit.client.test_retry import ScriptedShell
-from tests.unit.client.test_write_outcomes import DESCRIPTOR_ID, create_id_response, settle_writes
+from tests.support.client.scripted_replies import ScriptedShell
+from tests.support.client.write_outcomes import DESCRIPTOR_ID, create_id_response, settle_writes
 from topicring.client import procedures
 from topicring.client.effects import HttpResponse
 from topicring.client.errors import BulkWriteError

@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from tests.unit.client.test_retry import DISCONNECTED, ScriptedShell
-from tests.unit.client.test_write_outcomes import EXPIRED
+from tests.support.client.scripted_replies import DISCONNECTED, ScriptedShell
+from tests.support.client.write_outcomes import EXPIRED
 from topicring import BulkWriteError
 from topicring.client import bulk
 from topicring.client.effects import HttpResponse

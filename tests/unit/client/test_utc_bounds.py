@@ -10,14 +10,11 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from tests.unit.client.test_clients import client, client_type
 from topicring.client.encoding import copy_filter
 from topicring.model.errors import InvalidRequestError
 from topicring.model.filters import compile_filter
 from topicring.oracle.filters import matches_filter
 from topicring.server.http import queries
-
-__all__ = ["client", "client_type"]
 
 MIDNIGHT = datetime.datetime(2026, 3, 1, tzinfo=datetime.UTC)
 NAIVE_MIDNIGHTS = [

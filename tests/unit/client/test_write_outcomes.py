@@ -6,8 +6,7 @@ import threading
 
 import pytest
 
-from tests.unit.client.test_clients import client, client_type
-from tests.unit.client.test_retry import (
+from tests.support.client.scripted_replies import (
     DISCONNECTED,
     REGISTERED,
     URLS,
@@ -15,21 +14,18 @@ from tests.unit.client.test_retry import (
     create_batch_response,
     create_error,
 )
+from tests.support.client.write_outcomes import (
+    DESCRIPTOR_ID,
+    EXPIRED,
+    create_id_response,
+    delete_source,
+    settle_writes,
+)
 from topicring import AsyncClient, BulkWriteError, Client, PartialDeletionError
 from topicring.client import bulk, procedures, settlement, source_deletion
 from topicring.client.effects import HttpResponse
 from topicring.model import errors
-from topicring.server.http import connections
 from topicring.server.http.server import HttpServer
-
-__all__ = ["client", "client_type"]
-
-DESCRIPTOR_ID = "ab" * 48
-EXPIRED = create_error(errors.RequestExpiredError)
-
-
-def create_id_response(**fields):
-    return HttpResponse(200, json.dumps({"results": [{"id": DESCRIPTOR_ID, **fields}]}).encode())
 
 
 def create_source_response(is_partial):
@@ -43,21 +39,6 @@ def lose_registration(*later_replies):
     with pytest.raises(errors.OutcomeUnknownError):
         shell.register_row()
     return shell
-
-
-def settle_writes(shell):
-    shell.run_procedure(settlement.settle_writes(shell.session, None))
-
-
-def delete_source(shell):
-    return shell.run_procedure(source_deletion.delete_source(shell.session, "s", None, None, None))
-
-
-@pytest.fixture
-def proxied_server(server, monkeypatch):
-    """Reports the id of another connection, as a peer behind a proxy does."""
-    monkeypatch.setattr(connections, "compute_connection_id", lambda *_: "of the proxy")
-    return server
 
 
 @pytest.mark.parametrize("body", [b"<html>", b'{"error": {"code": "Denied", "message": "no"}}'])

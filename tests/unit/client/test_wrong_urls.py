@@ -2,11 +2,8 @@
 
 import pytest
 
-from tests.unit.client.test_clients import client_type
-from tests.unit.client.test_retry import ScriptedShell, create_error
+from tests.support.client.scripted_replies import ScriptedShell, create_error
 from topicring import InvalidRequestError, NotFoundError, OutcomeUnknownError, TopicringError
-
-__all__ = ["client_type"]
 
 
 @pytest.mark.parametrize("prefix", ["/v1", "/api", "/v1/descriptors", "/static"])

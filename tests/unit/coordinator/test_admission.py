@@ -4,14 +4,14 @@ import contextlib
 
 import pytest
 
+from tests.support.admission import LARGE_QUERY, QUERY, hold_request, run_reads
 from tests.support.fake_coordinator import FakeExchange, get_elapsed_time, run_in_virtual_time
-from tests.unit.runtime.test_overload import LaggingRuntime
+from tests.support.lagging_runtime import LaggingRuntime
 from topicring.coordinator.admission import (
     MAX_BURST_DURATION,
     MAX_COST,
     OFFERED_COST_HALF_LIFE,
     SHEDDING_WINDOW,
-    SLOW_READ_DURATION,
     Admission,
     estimate_read,
     estimate_write,
@@ -19,7 +19,6 @@ from topicring.coordinator.admission import (
 from topicring.model.api import MAX_BODY_BYTES
 from topicring.model.errors import OverloadedError
 
-QUERY, LARGE_QUERY = estimate_read(20), estimate_read(1000)
 WRITE, BATCH = estimate_write(300, is_batch=False), estimate_write(300_000, is_batch=True)
 
 
@@ -28,22 +27,6 @@ def create_admission(shed_level=0):
     admission.monitor.count_request = admission.monitor.request_sample = lambda: None
     admission.monitor.shed_level = shed_level
     return admission
-
-
-@contextlib.contextmanager
-def hold_request(admission, demand=QUERY, client="client"):
-    ticket = admission.admit_request(client, demand, admission._runtime.get_time())
-    try:
-        yield ticket
-    finally:
-        admission.release_request(ticket)
-
-
-async def run_reads(admission, read_count=2, duration=4 * SLOW_READ_DURATION):
-    with contextlib.suppress(OverloadedError), contextlib.ExitStack() as stack:
-        for _ in range(read_count):
-            stack.enter_context(hold_request(admission))
-            await asyncio.sleep(duration / read_count)
 
 
 def fill_class(admission, stack, demand, client):

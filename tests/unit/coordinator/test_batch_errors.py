@@ -3,8 +3,8 @@
 import msgspec
 import pytest
 
+from tests.support.admission import report_level
 from tests.support.fake_coordinator import REFUSED, SILENT, FakeExchange, run_in_virtual_time
-from tests.unit.coordinator.test_shedding import report_level
 from topicring.coordinator.admission import MAX_COST, estimate_read
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.model.query import ClientQuery

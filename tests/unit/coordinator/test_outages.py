@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tests.support.admission import hold_request, report_level, run_reads
 from tests.support.fake_coordinator import (
     REFUSED,
     REQUEST_ID,
@@ -12,9 +13,7 @@ from tests.support.fake_coordinator import (
     get_elapsed_time,
     run_in_virtual_time,
 )
-from tests.unit.coordinator.test_admission import hold_request, run_reads
 from tests.unit.coordinator.test_search import check_query
-from tests.unit.coordinator.test_shedding import report_level
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.routing.breaker import FAILURE_THRESHOLD, PROBE_INTERVAL
 from topicring.runtime.overload import LEVEL_COUNT, TARGET_LAG, OverloadMonitor

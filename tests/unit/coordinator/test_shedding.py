@@ -5,6 +5,7 @@ import contextlib
 
 import pytest
 
+from tests.support.admission import hold_request, report_level, run_reads
 from tests.support.fake_coordinator import (
     SILENT,
     FakeExchange,
@@ -12,19 +13,11 @@ from tests.support.fake_coordinator import (
     build_record,
     run_in_virtual_time,
 )
-from tests.unit.coordinator.test_admission import hold_request, run_reads
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.runtime.overload import LEVEL_COUNT, REPORT_DOUBLING_TIME, OverloadMonitor
 
 QUERY_COUNT = 200
-
-
-async def report_level(exchange, names, level):
-    await run_reads(exchange.coordinator.admission)
-    monitor = exchange.coordinator.admission.monitor
-    for name in names:
-        monitor.record_report(name, level, asyncio.get_running_loop().time())
 
 
 async def measure_answered_share(exchange, group_id, k=1):

@@ -1,26 +1,9 @@
 import pytest
-from click.testing import CliRunner
 
-from tests.unit.http.conftest import authority, server, verifier
-from topicring.cli.main import main
-from topicring.files import exporting, listing
+from tests.support.file_commands import run_command
+from tests.support.http_server import authority, server, verifier
 
-__all__ = ["authority", "server", "verifier"]
-
-
-@pytest.fixture
-def run_command(server, tmp_path_factory, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
-    monkeypatch.setattr(exporting, "_format_current_time", lambda: "2030-01-01T00:00:00Z")
-    monkeypatch.setattr(listing, "_MAX_DELAY", 0)
-    runner = CliRunner(env={"TOPICRING_URL": server.url, "TOPICRING_TOKEN": server.token})
-
-    def run_command(*arguments, content=None):
-        if content is not None:
-            arguments += ("-", "--format", "csv")
-        return runner.invoke(main, list(map(str, arguments)), content, catch_exceptions=False)
-
-    return run_command
+__all__ = ["authority", "run_command", "server", "verifier"]
 
 
 @pytest.fixture

@@ -11,15 +11,15 @@ import numpy as np
 import pytest
 from hypothesis import given, settings, strategies
 
-from tests.support.files import export_rows
-from tests.unit.files.test_misreads import read_metadata
-from tests.unit.files.test_reader import (
+from tests.support.file_readers import (
     CLEAN_CSV,
     EXCHANGE,
     create_reader,
     encode_parquet,
+    read_metadata,
     read_rows,
 )
+from tests.support.files import export_rows
 from topicring.files.exporting import export_descriptors
 from topicring.files.formats import InvalidFileError, ReadOptions
 from topicring.files.reader import DescriptorReader

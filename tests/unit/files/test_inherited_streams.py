@@ -8,8 +8,8 @@ import sys
 
 import pytest
 
+from tests.support.file_readers import CLEAN_CSV, EXCHANGE
 from tests.support.files import create_catalog, decode_rows, export_rows
-from tests.unit.files.test_reader import CLEAN_CSV, EXCHANGE
 from topicring.files.formats import ReadOptions
 from topicring.files.reader import DescriptorReader
 

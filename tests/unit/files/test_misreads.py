@@ -10,11 +10,12 @@ import zipfile
 import numpy as np
 import pytest
 
-from tests.unit.files.test_reader import (
+from tests.support.file_readers import (
     CLEAN_CSV,
     EXCHANGE,
     EXPECTED_ROWS,
     encode_parquet,
+    read_metadata,
     read_rows,
 )
 from topicring.files.formats import InvalidFileError, ReadOptions
@@ -36,10 +37,6 @@ def create_table(columns, delimiter, texts):
     ]
     lines = [columns, *([row[name] for name in columns] for row in rows)]
     return "".join(delimiter.join(line) + "\n" for line in lines)
-
-
-def read_metadata(*arguments, **options):
-    return [metadata for _, _, metadata in read_rows(*arguments, **options)]
 
 
 @pytest.mark.parametrize("delimiter", ",\t")

@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from tests.unit.files.test_reader import encode_parquet, read_rows
+from tests.support.file_readers import encode_parquet, read_rows
 from topicring.files.formats import InvalidFileError
 
 NOON = datetime.datetime(2020, 1, 2, 12)

@@ -4,9 +4,9 @@ import itertools
 
 import pytest
 
+from tests.support.client.write_outcomes import proxied_server
 from tests.support.files import HEADER, create_catalog, export_rows
 from tests.support.open_bugs import mark_open_bug
-from tests.unit.client.test_write_outcomes import proxied_server
 from topicring.client.sync_client import Client
 from topicring.files import writing
 from topicring.model.errors import QuotaExceededError

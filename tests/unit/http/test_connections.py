@@ -15,7 +15,7 @@ import pytest
 import uvloop
 
 from tests.support.fake_peer import FakePeer, serve_peer
-from tests.unit.http.test_operations import register_rows
+from tests.support.http_requests import register_rows
 from topicring.coordinator.admission import Admission
 from topicring.coordinator.search import QueryAnswer
 from topicring.model.api import MAX_BODY_BYTES

@@ -1,7 +1,7 @@
 import pytest
 
 from tests.support.fake_peer import FakePeer, serve_peer
-from tests.unit.http.conftest import ServerHarness
+from tests.support.http_server import ServerHarness
 from topicring.model.errors import InvalidRequestError, OverloadedError
 from topicring.server.settings import parse_origin
 

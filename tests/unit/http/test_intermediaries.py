@@ -7,7 +7,7 @@ from urllib.parse import urljoin
 
 import pytest
 
-from tests.unit.http.test_operations import register_rows
+from tests.support.http_requests import register_rows
 from topicring.server.http import connections
 
 

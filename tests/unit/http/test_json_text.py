@@ -6,8 +6,8 @@ from decimal import Decimal
 
 import pytest
 
-from tests.unit.files.conftest import run_command
-from tests.unit.files.test_misreads import read_metadata
+from tests.support.file_commands import run_command
+from tests.support.file_readers import read_metadata
 from topicring.files.formats import InvalidFileError
 from topicring.model.filters import compile_filter
 from topicring.oracle.filters import matches_filter

@@ -10,9 +10,9 @@ import psutil
 import pytest
 import uvloop
 
+from tests.support.client.fixtures import write_self_signed_certificate
 from tests.support.fake_peer import FakePeer, serve_peer
-from tests.unit.client.test_clients import write_self_signed_certificate
-from tests.unit.server.test_tls_contexts import create_anonymous_context
+from tests.support.tls_handshake import create_anonymous_context
 from topicring.server.http.listener import MAX_ACCEPTS_PER_ITERATION, Listener
 from topicring.server.http.server import HttpServer
 from topicring.server.http.tcp_state import has_client_closed

@@ -9,17 +9,13 @@ from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from tests.support.fake_peer import create_intervals, create_record
+from tests.support.http_requests import register_rows
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.impairment import Impairment
 from topicring.model.manifest import Fit
 from topicring.model.request_id import format_request_id, generate_request_id, get_issue_time
 from topicring.model.ring import HandoffSummary
 from topicring.server.http import reads
-
-
-def register_rows(server, row_count):
-    rows = [{"vector": [row / 7, 0, 1], "source": f"s{row}"} for row in range(row_count)]
-    return server.send_request("POST", "/v1/descriptors/batch", {"descriptors": rows})
 
 
 def list_pages(server, parameters):

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from playwright.sync_api import expect, sync_playwright
 
 from tests.support.fake_peer import FakePeer, create_intervals, create_record, serve_peer
-from tests.unit.http.conftest import ServerHarness
+from tests.support.http_server import ServerHarness
 from topicring.model.errors import UnavailableError
 from topicring.model.filters import compile_filter
 from topicring.model.ring import HandoffSummary

@@ -4,7 +4,7 @@ import uuid
 import pytest
 
 from tests.support.fake_peer import FakePeer, serve_peer
-from tests.unit.http.conftest import ServerHarness
+from tests.support.http_server import ServerHarness
 from topicring.model import errors
 from topicring.model.api import MAX_BODY_BYTES, MAX_ITEM_BYTES
 from topicring.server.http.connections import Connection

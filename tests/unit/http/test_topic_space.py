@@ -8,7 +8,7 @@ import pytest
 from click.testing import CliRunner
 
 from tests.support.fake_peer import FakePeer, serve_peer
-from tests.unit.http.conftest import ServerHarness
+from tests.support.http_server import ServerHarness
 from topicring import AsyncClient, BulkWriteError, Client, InvalidRequestError
 from topicring.cli.main import main
 from topicring.cluster.manifest import build_manifest

@@ -14,8 +14,8 @@ from unittest import mock
 import pytest
 import uvloop
 
+from tests.support.client.fixtures import write_self_signed_certificate
 from tests.support.fake_peer import FakePeer, serve_peer
-from tests.unit.client.test_clients import write_self_signed_certificate
 from topicring.server.http import connections
 from topicring.server.http.responses import Response
 from topicring.server.http.tls import TlsTransport

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.unit.index.test_options import build_table
+from tests.support.tables import build_table
 from topicring.curve.interval import KEY_SPACE
 from topicring.index import field_index, view
 from topicring.model.filters import compile_filter

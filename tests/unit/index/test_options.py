@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from tests.support.reference_table import ReferenceTable
+from tests.support.tables import build_table
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.index import field_index
 from topicring.index.field_buckets import MAX_ELEMENT_COUNT, MAX_SPLITTER_BYTES
@@ -106,15 +107,6 @@ def test_random_options_during_writes(metric):
         view.work += 1 << 40  # Masks are due.
         assert decode_hits(view.search(query, interval)) == expected
     assert nonempty_count > 60
-
-
-def build_table(metadata):
-    manifest = Manifest(exchange_id="test", dimensions=2)
-    vectors = np.random.default_rng(0).random((len(metadata), 2))
-    batch = build_batch(manifest, "a", vectors, ["source"] * len(metadata), metadata)
-    table = DescriptorTable(manifest)
-    table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
-    return table
 
 
 def build_indexes(table, conditions):

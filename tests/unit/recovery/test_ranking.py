@@ -15,6 +15,12 @@ from tests.support.recovery import (
     build_report,
     build_state,
 )
+from tests.support.recovery_ranking import (
+    build_fence,
+    build_live_group,
+    build_owner_copy,
+    choose_copy,
+)
 from topicring.curve.interval import KEY_SPACE
 from topicring.fencing.fence import CopyVersion, Dispute, Fence, Restoration
 from topicring.model.errors import InvalidRequestError, UnavailableError
@@ -28,26 +34,6 @@ from topicring.recovery.survey import Survey, SurveyedCopy, SurveyedGroup
 HANDOFF = SimpleNamespace(interval=HIGH, generation=2, source=SimpleNamespace(generation=1))
 
 HIGH_START = "80" * 47 + "8"  # As `--keep PEER:START` takes it.
-
-
-def choose_copy(holders, fences=(), kept_names=(), groups=()):
-    reports = [*(each.member for each in holders), *(group.best for group in groups)]
-    survey = Survey(build_replies(*reports), [], list(groups), list(fences))
-    [choice] = choose_copies([HIGH], list(list_copies(holders)), survey, kept_names)
-    return choice
-
-
-def build_fence(generation, known=(), live_ids=(), **options):
-    return Fence(generation, (KEY_SPACE,), (1,), live_ids, (), 0, known, **options)
-
-
-def build_owner_copy(name, group_id, generation):
-    return build_copy(build_report(name, group_id), generation=generation)
-
-
-def build_live_group(name, group_id, interval):
-    state = build_state(interval)
-    return SurveyedGroup(build_report(name, group_id, confirmed_state=state), state)
 
 
 def create_plan(reports, groups, copies):

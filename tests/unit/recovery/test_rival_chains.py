@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.recovery import HIGH, LOW, build_copy, build_report
-from tests.unit.recovery.test_ranking import (
+from tests.support.recovery_ranking import (
     build_fence,
     build_live_group,
     build_owner_copy,

@@ -3,7 +3,9 @@ import random
 import pytest
 
 from tests.support.replica import (
+    DAY_MS,
     MANIFEST,
+    ROWS,
     Group,
     build_deletion,
     build_registration,
@@ -15,9 +17,6 @@ from topicring.model.batch import build_batch
 from topicring.protocol.replica_messages import NO_PUBLISHER, Deletion, RowOutcome
 from topicring.replica.state import history
 from topicring.replica.state.range_state import WriteRejection
-
-ROWS = generate_rows(6)
-DAY_MS = 86_400_000
 
 
 def test_delayed_registration_does_not_undo_deletion():

@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from tests.support.fake_coordinator import run_in_virtual_time
+from tests.support.lagging_runtime import LaggingRuntime
 from tests.support.simulation.runtime import SimulatedRuntime
-from tests.unit.runtime.test_overload import LaggingRuntime
 from topicring.model.errors import OverloadedError
 from topicring.replica.writes.pacing import (
     MAX_BATCHING_PERIOD,

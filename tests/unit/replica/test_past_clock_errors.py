@@ -1,6 +1,5 @@
 from tests.support.open_bugs import mark_open_bug
-from tests.support.replica import Group, build_deletion, build_registration
-from tests.unit.replica.test_deduplication import DAY_MS, ROWS
+from tests.support.replica import DAY_MS, ROWS, Group, build_deletion, build_registration
 from topicring.replica.state import history
 
 

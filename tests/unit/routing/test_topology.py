@@ -5,7 +5,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from tests.support.builders import build_interval
-from tests.unit.routing.test_pairing import build_member, build_record
+from tests.support.range_records import build_member, build_record
 from topicring.gossip.range_map import RangeMap
 from topicring.model.slots import assign_slots
 from topicring.routing.topology import Topology

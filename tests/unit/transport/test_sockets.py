@@ -6,11 +6,8 @@ import socket
 
 import pytest
 
+from tests.support.sockets import build_address_infos, drop_connections
 from topicring.transport import sockets
-
-
-def build_address_infos(hosts, port):
-    return [socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0] for host in hosts]
 
 
 def patch_resolver(monkeypatch, *hosts):
@@ -18,13 +15,6 @@ def patch_resolver(monkeypatch, *hosts):
         return build_address_infos(hosts, port)
 
     monkeypatch.setattr(sockets, "_resolve_host", resolve_host)
-
-
-@contextlib.contextmanager
-def drop_connections(host, port):
-    """Listen with a full backlog, so that the kernel drops each further SYN."""
-    with socket.create_server((host, port), backlog=0), socket.create_connection((host, port)):
-        yield
 
 
 async def test_every_usable_address_is_bound_once_and_to_one_port(monkeypatch):

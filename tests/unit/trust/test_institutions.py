@@ -9,6 +9,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 
+from tests.support.institutions import create_institution
 from tests.support.tls_handshake import perform_handshake
 from topicring.model.errors import InvalidRequestError, UnauthenticatedError
 from topicring.transport.tls import _read_subject
@@ -20,12 +21,6 @@ from topicring.trust.revocation import RevocationList
 from topicring.trust.roots import RootUpdate
 from topicring.trust.signing import sign_document
 from topicring.trust.tokens import Claims
-
-
-def create_institution(authority, directory, name):
-    request, _ = request_admission(directory, name)
-    admission, _ = admit_institution(authority, name, request.encode())
-    return accept_admission(directory, msgspec.json.encode(admission))
 
 
 @pytest.fixture

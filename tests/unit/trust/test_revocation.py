@@ -8,8 +8,8 @@ import jwt
 import msgspec
 import pytest
 
+from tests.support.institutions import create_institution
 from tests.support.retirements import remove_retirement_list
-from tests.unit.trust.test_institutions import create_institution
 from topicring.model.errors import InvalidRequestError, UnauthenticatedError, UnavailableError
 from topicring.server.revocations import RevocationEnforcer
 from topicring.trust import replacement

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.raft.group import DiskImage, Group, create_member
-from tests.unit.raft.core.test_recovery import reboot_members
+from tests.support.raft.steps import reboot_members
 
 FOUNDER_IDS, LATER_IDS = (1, 2, 3), (4, 5)
 

@@ -2,6 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.raft.group import Group, create_member
+from tests.support.raft.steps import replace_voter
 from topicring.model.errors import UnavailableError
 from topicring.protocol.raft_messages import Append, VoteRequest
 
@@ -124,14 +125,6 @@ def test_learner_does_not_supply_the_third_disk():
     group = Group(3, 1).start()
     group[3].sync_delay = 10.0
     assert group.commit_write() > 10
-
-
-def replace_voter(leader, old_id, new_id):
-    return leader.change_members(
-        create_member(member.id, member.is_voter or member.id == new_id)
-        for member in leader.log.configuration.members
-        if member.id != old_id
-    )
 
 
 def test_replacement_passes_through_a_joint_configuration():

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.support.raft.group import TIMING, Group
-from tests.unit.raft.core.test_recovery import has_leader
+from tests.support.raft.steps import has_leader
 from topicring.protocol.raft_messages import VoteRequest
 from topicring.raft.core.errors import StateRollbackError
 from topicring.raft.core.group_clock import MAX_TIME_GAP

@@ -4,24 +4,15 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.raft.group import TIMING, Group
-from tests.unit.raft.core.test_membership import replace_voter
+from tests.support.raft.steps import has_leader, reboot_members, replace_voter
 from topicring.protocol.raft_state import Configuration, IdOrigin, Tombstone
 from topicring.raft.core.local import CONFIRMATION_LIFETIME
 from topicring.raft.core.timing import Timing
 
 
-def reboot_members(group, *member_ids):
-    for member_id in member_ids:
-        group[member_id].start(has_watermark=False)
-
-
 def confirm_disks(group, *member_ids):
     for member_id in member_ids:
         group[member_id].confirm_disk()
-
-
-def has_leader(group):
-    return any(server.node.leader for server in group.running)
 
 
 def write_without(group, *member_ids):

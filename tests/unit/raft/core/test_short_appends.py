@@ -2,7 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.raft.group import TIMING
-from tests.unit.raft.core.test_syncs import start_selective_group
+from tests.support.raft.steps import start_selective_group
 from topicring.protocol.raft_messages import Ack, ShortAppend
 
 

@@ -1,6 +1,7 @@
 import pytest
 
 from tests.support.raft.group import TIMING, Group, create_member
+from tests.support.raft.steps import start_selective_group
 
 
 def count_syncs(group, write_count, is_routine=False):
@@ -32,15 +33,6 @@ def test_promoted_learner_syncs_at_once():
     group.commit_write()
     index = group[1].change_members(create_member(each, True) for each in (1, 2, 3, 4, 6))
     group.run_until(lambda: group[6].log.synced_index >= index, timeout=0.01)
-
-
-def start_selective_group():
-    """Return a group whose routine entries are synced by members 2, 3 and 4."""
-    group = Group(5, 1).start()
-    group[5].sync_delay = 0.002
-    group.run_for(5)
-    group.commit_write()
-    return group
 
 
 def test_three_fastest_followers_sync_routine_entries():

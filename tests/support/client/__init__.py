@@ -1,0 +1,1 @@
+"""Fixtures and scripted peers for the tests of the clients."""

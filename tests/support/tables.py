@@ -1,0 +1,17 @@
+"""Builds tables with metadata."""
+
+import numpy as np
+
+from topicring.index.table import DescriptorTable
+from topicring.model.batch import build_batch
+from topicring.model.keys import sort_unique_keys
+from topicring.model.manifest import Manifest
+
+
+def build_table(metadata):
+    manifest = Manifest(exchange_id="test", dimensions=2)
+    vectors = np.random.default_rng(0).random((len(metadata), 2))
+    batch = build_batch(manifest, "a", vectors, ["source"] * len(metadata), metadata)
+    table = DescriptorTable(manifest)
+    table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
+    return table
