@@ -10,7 +10,7 @@ import tempfile
 
 import pytest
 
-from tests.faults.test_disks import copy_disk, delete_watermark, limit_file_size
+from tests.support.faults.disks import copy_disk, delete_watermark, limit_file_size
 from tests.support.faults.exchange import (
     TOPICRING,
     get_followers,

@@ -3,23 +3,11 @@
 import asyncio
 import resource
 import shutil
-import signal
 
-import psutil
 import pytest
 
+from tests.support.faults.disks import copy_disk, delete_watermark, limit_file_size
 from tests.support.faults.exchange import get_followers, run_command, wait_until
-
-
-def delete_watermark(exchange, name):
-    """Lose the tmpfs file, as a reboot does."""
-    exchange.cluster.get_peer(name).find_watermark_path().unlink()
-
-
-def limit_file_size(exchange, name, byte_count):
-    """Make every write past `byte_count` fail, in every file of the peer."""
-    limits = byte_count, resource.RLIM_INFINITY
-    resource.prlimit(exchange.get_pid(name), resource.RLIMIT_FSIZE, limits)
 
 
 def flip_bit(path, share):
@@ -35,14 +23,6 @@ def corrupt_log(data_directory):
 
 def corrupt_snapshot(data_directory):
     flip_bit(*data_directory.glob("replica-*/log"), 0.1)
-
-
-async def copy_disk(exchange, name, destination):
-    exchange.send_signal(signal.SIGSTOP, name)
-    process = psutil.Process(exchange.get_pid(name))
-    await wait_until(lambda: process.status() == psutil.STATUS_STOPPED, f"{name} is stopped")
-    shutil.copytree(exchange.get_data_directory(name), destination)
-    exchange.send_signal(signal.SIGCONT, name)
 
 
 @pytest.mark.parametrize("has_watermark", [True, False])

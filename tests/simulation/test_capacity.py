@@ -1,11 +1,11 @@
 """Writes, joins, catch-up and merges agree on what fits a peer."""
 
 import asyncio
-import math
 from unittest import mock
 
 import pytest
 
+from tests.support.simulation.limit_steps import get_size, remove_limits
 from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.script import define_script_test, run_script
 from topicring.protocol import steps
@@ -19,20 +19,11 @@ OPTIONS = {
 }
 
 
-def get_size(node):
-    return node.replica.machine.estimate_size()
-
-
 async def limit_disks(nodes, size_ratio):
     for node in nodes:
         node.drive.capacity_bytes = int(size_ratio * get_size(node).byte_count)
     await asyncio.sleep(IDLE_CHECK_PERIOD + 3)
     assert not any(node.replica.space.warning.message for node in nodes)
-
-
-def remove_limits(exchange):
-    for node in exchange.nodes.values():
-        node.drive.capacity_bytes = math.inf
 
 
 @pytest.mark.parametrize("resource", ["disk", "memory"])

@@ -2,18 +2,10 @@ import asyncio
 
 import pytest
 
+from tests.support.simulation.limit_steps import fill_disks
 from tests.support.simulation.script import define_script_test
 from topicring.model.errors import InsufficientStorageError
 from topicring.protocol.steps import Abort
-from topicring.replica.space import IDLE_CHECK_PERIOD
-
-
-async def fill_disks(nodes):
-    """Leave a tenth free, which is less than the reserve."""
-    for node in nodes:
-        node.drive.set_values({**node.drive.image.values, "other": bytes(9 << 20)})
-        node.drive.capacity_bytes = 10 << 20
-    await asyncio.sleep(IDLE_CHECK_PERIOD + 1)
 
 
 @define_script_test(5)

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tests.simulation.test_capacity import get_size, remove_limits
+from tests.support.simulation.limit_steps import get_size, remove_limits
 from tests.support.simulation.script import define_script_test
 from topicring.balancing.balancer import Merge
 from topicring.replica.space import IDLE_CHECK_PERIOD

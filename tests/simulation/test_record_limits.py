@@ -7,9 +7,8 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.test_disk_reserve import fill_disks
 from tests.support.simulation.health_steps import register_batch
-from tests.support.simulation.limit_steps import set_available_memory
+from tests.support.simulation.limit_steps import fill_disks, set_available_memory
 from tests.support.simulation.script import define_script_test, run_script
 from topicring.curve.interval import KEY_BYTES
 from topicring.model.errors import (

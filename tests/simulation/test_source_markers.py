@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from tests.simulation.test_disk_reserve import fill_disks
+from tests.support.simulation.limit_steps import fill_disks
 from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
 from tests.support.simulation.script import define_script_test, run_script
 from tests.support.simulation.write_steps import Portal

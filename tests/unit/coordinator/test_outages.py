@@ -13,7 +13,7 @@ from tests.support.fake_coordinator import (
     get_elapsed_time,
     run_in_virtual_time,
 )
-from tests.unit.coordinator.test_search import check_query
+from tests.support.query_checks import check_query
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.routing.breaker import FAILURE_THRESHOLD, PROBE_INTERVAL
 from topicring.runtime.overload import LEVEL_COUNT, TARGET_LAG, OverloadMonitor

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.support.fake_coordinator import REFUSED, SILENT, FakeExchange, run_in_virtual_time
-from tests.unit.coordinator.test_search import check_query
+from tests.support.query_checks import check_query
 from topicring.coordinator import prediction, search
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.model.read_policy import ReadPolicy

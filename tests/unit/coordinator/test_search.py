@@ -12,6 +12,7 @@ from tests.support.fake_coordinator import (
     get_elapsed_time,
     run_in_virtual_time,
 )
+from tests.support.query_checks import check_query
 from topicring.coordinator.context import REFRESH_BURST, REFRESHES_PER_SECOND
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import OverloadedError, UnavailableError
@@ -23,13 +24,6 @@ from topicring.routing import hedging
 
 FAULTS = [REFUSED, SILENT, UnavailableError("no lease"), Redirect(())]
 BUSY = OverloadedError("busy")
-
-
-async def check_query(exchange, vector, k=20, timeout=2.0):
-    answer = await exchange.query(vector, k, timeout)
-    assert answer.missing == []
-    assert answer.hits == exchange.compute_hits(vector, k)
-    return answer
 
 
 @pytest.mark.parametrize("metric", ["l2", "cosine"])

@@ -1,7 +1,7 @@
 import asyncio
 import json
 
-from tests.unit.http.test_json_text import post_text
+from tests.support.http_requests import post_text
 from topicring.model.errors import UnavailableError
 
 

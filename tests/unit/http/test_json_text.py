@@ -1,6 +1,5 @@
 """JSON from users loses no member to a repeated key, and no digit of a filter's number."""
 
-import http.client
 import json
 from decimal import Decimal
 
@@ -8,28 +7,12 @@ import pytest
 
 from tests.support.file_commands import run_command
 from tests.support.file_readers import read_metadata
+from tests.support.http_requests import ROW, filters, post_text
 from topicring.files.formats import InvalidFileError
 from topicring.model.filters import compile_filter
 from topicring.oracle.filters import matches_filter
 
-__all__ = ["run_command"]
-
-ROW = '"vector": [1, 2, 3], "source": "s"'
-
-
-@pytest.fixture
-def filters(server):
-    server.coordinator.filters.clear()
-    return server.coordinator.filters
-
-
-def post_text(server, path, text):
-    connection = http.client.HTTPConnection(server.url.removeprefix("http://"))
-    connection.request("POST", path, text, {"Authorization": f"Bearer {server.token}"})
-    response = connection.getresponse()
-    status, body = response.status, response.read().decode()
-    connection.close()
-    return status, body
+__all__ = ["filters", "run_command"]
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,8 @@ import json
 import pytest
 from hypothesis import given, strategies
 
-from tests.unit.http.test_json_text import ROW, filters, post_text, run_command
+from tests.support.file_commands import run_command
+from tests.support.http_requests import ROW, filters, post_text
 from topicring.model.filters import compile_filter
 from topicring.model.json_text import parse_exact_number, parse_number
 
