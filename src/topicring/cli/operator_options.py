@@ -93,7 +93,7 @@ def add_manifest_options(command: F) -> F:
             help="Search in words with this sentence model: a Hugging Face name, or a directory. "
             "It sets the dimensions, the metric and the topic space.",
         ),
-        click.option("--dimensions", type=int, help="Axes of a vector, 2 to 32.  [default: 16]"),
+        click.option("--dimensions", type=int, help="Axes of a vector, 2 to 1024.  [default: 16]"),
         click.option("--metric", type=click.Choice(["l2", "cosine"]), help="[default: l2]"),
         click.option(
             "--bounds",

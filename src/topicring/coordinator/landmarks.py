@@ -46,7 +46,8 @@ class LandmarkCache:
     ) -> None:
         self.is_predicting = False
         self.round_trip = 0.0  # To this peer's partners, as of the last check.
-        self._mode = read_policy.radius_prediction
+        # A wide query needs every range, whatever its radius.
+        self._mode = "never" if manifest.is_wide else read_policy.radius_prediction
         self._runtime = runtime
         self._endpoint = endpoint
         self._is_cosine = manifest.metric == "cosine"

@@ -15,7 +15,7 @@ from topicring.curve.interval import CURVE_BYTES, KEY_BYTES, Interval, decode_bo
 from topicring.curve.jit import compile_kernel
 from topicring.curve.paths import MAX_DEPTH, ROOT_PATH
 
-# Shape (2, dimensions, box_count): the lowest and the highest coordinate, both inclusive.
+# Shape (2, curve_axes, box_count): the lowest and the highest coordinate, both inclusive.
 Boxes = NDArray[np.float32]
 
 
@@ -31,13 +31,13 @@ def compute_region(grid: Grid, interval: Interval) -> Region:
 
     A cell with a boundary inside it belongs to the intervals on both sides.
     """
-    cell_bits = grid.dimensions * grid.axis_bits
+    cell_bits = grid.curve_axes * grid.axis_bits
     index_bits = min(cell_bits + (MAX_DEPTH if grid.tree else 0), 8 * CURVE_BYTES)
     suffix_bits = 8 * KEY_BYTES - index_bits
     first_index = decode_boundary(interval.start) >> suffix_bits
     last_index = (decode_boundary(interval.end) - 1) >> suffix_bits
     blocks = list(_split_aligned(first_index, last_index + 1))
-    boxes, paths = np.empty((2, grid.dimensions, len(blocks)), np.float32), []
+    boxes, paths = np.empty((2, grid.curve_axes, len(blocks)), np.float32), []
     low, high = map(float, grid.bounds)
     for box, (index, free_bits) in enumerate(blocks):
         prefix, prefix_bits = index >> free_bits, index_bits - free_bits

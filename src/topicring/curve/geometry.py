@@ -139,7 +139,7 @@ def _fill_ranking(
 def _compute_squared_distances(vector: NDArray[np.float32], boxes: Boxes) -> NDArray[np.float64]:
     """The inner loop runs across boxes, so it is vectorised without reordering any sum."""
     squares = np.zeros(boxes.shape[2], np.float64)
-    for axis in range(len(vector)):
+    for axis in range(boxes.shape[1]):
         coordinate, lows, highs = vector[axis], boxes[0, axis], boxes[1, axis]
         for box in range(len(squares)):
             nearest = min(max(coordinate, lows[box]), highs[box])

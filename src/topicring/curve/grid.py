@@ -8,12 +8,13 @@ found by bisection over it, and therefore agree with it exactly.
 import msgspec
 import numpy as np
 
-from topicring.curve.interval import CURVE_BYTES
+from topicring.curve.interval import CURVE_BYTES, MAX_SHORT_DIMENSIONS
 from topicring.curve.jit import compile_kernel
 from topicring.curve.planes import PlaneTree
 
 # Finer cells would separate almost no float32 values.
 MAX_AXIS_BITS = 32
+WIDE_CURVE_AXES = 16
 # The bit pattern of float32 infinity, which is also its rank among the non-negative values.
 _INFINITY_RANK = 0x7F800000
 
@@ -26,9 +27,14 @@ class Grid(msgspec.Struct, frozen=True):
     tree: PlaneTree | None = None  # If set, the curve traverses the cells once for each leaf.
 
     @property
+    def curve_axes(self) -> int:
+        """The number of leading axes that the curve traverses."""
+        return self.dimensions if self.dimensions <= MAX_SHORT_DIMENSIONS else WIDE_CURVE_AXES
+
+    @property
     def axis_bits(self) -> int:
         """The base-2 logarithm of the number of cells on one axis."""
-        return min(8 * CURVE_BYTES // self.dimensions, MAX_AXIS_BITS)
+        return min(8 * CURVE_BYTES // self.curve_axes, MAX_AXIS_BITS)
 
 
 @compile_kernel(inline="always")

@@ -23,22 +23,23 @@ def encode_vector_data(grid: Grid, vector_data: bytes) -> bytes:
     An index is big-endian, and left-aligned in CURVE_BYTES bytes.
     """
     low, high = grid.bounds
-    indices = _encode_rows(vector_data, grid.dimensions, float(low), float(high), grid.axis_bits)
+    shape = grid.dimensions, grid.curve_axes
+    indices = _encode_rows(vector_data, *shape, float(low), float(high), grid.axis_bits)
     return grid.tree.prepend_paths(vector_data, indices) if grid.tree else indices
 
 
 @bind_on_first_call
 @compile_kernel(nogil=True)
 def _encode_rows(
-    vector_data: bytes, dimensions: int, low: float, high: float, axis_bits: int
+    vector_data: bytes, dimensions: int, axis_count: int, low: float, high: float, axis_bits: int
 ) -> bytes:
     rows = np.frombuffer(vector_data, np.float32).reshape(-1, dimensions)
     indices = np.empty((len(rows), CURVE_BYTES), np.uint8)
     for start in range(0, len(rows), _BLOCK_ROWS):
         block = rows[start : start + _BLOCK_ROWS]
         row_count = len(block)
-        slots = np.empty((dimensions, row_count), np.uint32)
-        for axis in range(dimensions):
+        slots = np.empty((axis_count, row_count), np.uint32)
+        for axis in range(axis_count):
             for row in range(row_count):
                 slots[axis, row] = quantize_coordinate(block[row, axis], low, high, axis_bits)
         words = _transform_cells(slots, axis_bits)

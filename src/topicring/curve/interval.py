@@ -5,6 +5,8 @@ import msgspec
 CURVE_BYTES = 32
 DIGEST_BYTES = 16
 KEY_BYTES = CURVE_BYTES + DIGEST_BYTES
+# The curve index of a wider vector covers only its leading axes.
+MAX_SHORT_DIMENSIONS = 32
 
 KEY_SPACE_START = bytes(KEY_BYTES)
 # One byte longer than a key, so that it sorts above every key.

@@ -52,6 +52,15 @@ def fit_manifest(
     manifest: Manifest, vectors: Vectors, peer_count: int, range_count: int, *, keep_bounds: bool
 ) -> Manifest:
     """Fit `manifest` to a result of `prepare_sample`, for a ring of that many peers and ranges."""
+    if manifest.is_wide:
+        fit = Fit(
+            sample_digest=compute_sample_digest(vectors),
+            expected_peers=peer_count,
+            tile_paths=(),
+            fitted_fanout=range_count,
+            default_fanout=range_count,
+        )
+        return replace(manifest, fit=fit)
     held_out_count = min(_MAX_HELD_OUT_ROWS, int(_HELD_OUT_SHARE * len(vectors)))
     queries, rows = np.split(np.random.default_rng(0).permutation(vectors), [held_out_count])
     tile_count = range_count

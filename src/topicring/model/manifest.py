@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from topicring.curve.interval import MAX_SHORT_DIMENSIONS
 from topicring.curve.tiles import Tiles
 from topicring.model.encoder import EncoderSpec
 from topicring.model.errors import InvalidRequestError
@@ -14,7 +15,7 @@ from topicring.model.errors import InvalidRequestError
 Metric = Literal["l2", "cosine"]
 
 MIN_DIMENSIONS = 2
-MAX_DIMENSIONS = 32
+MAX_DIMENSIONS = 1024
 MIN_GROUP_SIZE = 5
 MAX_GROUP_SIZE = 20
 # Of a sample to which planes are fitted. A larger one is reduced to a random subset.
@@ -95,6 +96,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
         except ValueError as error:
             raise InvalidRequestError(f"fit is invalid: {error}") from None
 
+    @property
+    def is_wide(self) -> bool:
+        """Whether the vectors are too wide for a bound to exclude a range from a search."""
+        return self.dimensions > MAX_SHORT_DIMENSIONS
+
     def get_tiles(self) -> Tiles | None:
         if self.fit and self.fit.tile_paths:
             return _decode_tiles(self.fit.tile_paths)
@@ -105,6 +111,6 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def require_manifest_format(document: msgspec.Struct, manifest: Manifest) -> None:
-    """Give `document` the `format_version` 3 if release 0.5.0 would drop a field of `manifest`."""
-    if manifest.requires_topic_space or manifest.encoder:
+    """Give `document` the `format_version` 3 if release 0.5.0 does not understand `manifest`."""
+    if manifest.requires_topic_space or manifest.encoder or manifest.is_wide:
         msgspec.structs.force_setattr(document, "format_version", 3)

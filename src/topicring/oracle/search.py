@@ -24,8 +24,10 @@ Indexes = NDArray[np.int64]
 
 LEAF_ROWS = 1024
 QUERIES_PER_BLOCK = 256  # Keeps their product with a leaf in the cache.
-# A float32 dot product of 34 terms errs by under 1e-5 of the squared norms, or by underflow.
-_RELATIVE_MARGIN = 2e-5
+# A float32 dot product errs by under half of this, times its terms and the squared norms, or by
+# underflow.
+_MARGIN_PER_TERM = 6e-7
+_MIN_TERM_COUNT = 34
 _ABSOLUTE_MARGIN = 1e-35
 _MAX_SQUARED_RADIUS = 1e36  # Finite in float32, and above any distance between valid vectors.
 
@@ -59,7 +61,7 @@ class BoxTree:
         radii = np.asarray(radii, np.float64)
         intervals = [(0, len(self._vectors))] * len(radii) if intervals is None else intervals
         starts, ends = np.asarray(intervals, np.int64).reshape(-1, 2).T
-        limits = _widen_radii(convert_to_squared(radii, self._metric))
+        limits = _widen_radii(convert_to_squared(radii, self._metric), queries)
         parts = []
         stack = [(len(self._levels) - 1, 0, np.arange(len(radii)))] if self._levels else []
         while stack:
@@ -95,7 +97,7 @@ def find_nearest_rows(
 
     def scan_part(part: tuple[int, Vectors]) -> Matches:
         first_row, vectors = part
-        matches = _scan_rows(vectors, queries, _widen_radii(squared[:, -1]))
+        matches = _scan_rows(vectors, queries, _widen_radii(squared[:, -1], queries))
         return matches._replace(rows=matches.rows + first_row)
 
     parts = _split_chunks(chunks, thread_count)
@@ -141,14 +143,18 @@ def _scan_rows(vectors: Vectors, queries: Vectors, limits: Distances) -> Matches
     return Matches(indexes, all_rows, squared)
 
 
-def _widen_radii(squared_radii: Distances) -> Distances:
-    widened = squared_radii * (1 + _RELATIVE_MARGIN) + _ABSOLUTE_MARGIN
+def _compute_margin(vectors: Vectors) -> float:
+    return _MARGIN_PER_TERM * max(int(vectors.shape[-1]) + 2, _MIN_TERM_COUNT)
+
+
+def _widen_radii(squared_radii: Distances, queries: Vectors) -> Distances:
+    widened = squared_radii * (1 + _compute_margin(queries)) + _ABSOLUTE_MARGIN
     return np.minimum(widened, _MAX_SQUARED_RADIUS)
 
 
 def _shrink_norms(vectors: Vectors) -> Vectors:
-    norms: Vectors = np.einsum("ij,ij->i", vectors, vectors) * np.float32(1 - _RELATIVE_MARGIN)
-    return norms
+    norms: Vectors = np.einsum("ij,ij->i", vectors, vectors)
+    return norms * np.float32(1 - _compute_margin(vectors))
 
 
 def _concatenate_matches(parts: list[Matches]) -> Matches:

@@ -126,7 +126,7 @@ SERVE = "serve --data-dir data --credentials exchange/authority.json"
 @pytest.mark.parametrize(
     ("command_line", "expected_exit_code", "expected_message"),
     [
-        ("init --exchange-dir data --dimensions 99", 1, "dimensions must be in 2..32, got 99"),
+        ("init --exchange-dir data --dimensions 1025", 1, "must be in 2..1024, got 1025"),
         ("init --exchange-dir data --group-size many", 2, "'many'"),
         ("issue-token --exchange-dir data --publisher a", 1, "topicring init"),
         ("issue-token --publisher 'a b'", 1, "publisher must be"),

@@ -48,7 +48,7 @@ def test_search_is_exact_on_every_distribution(distribution, dimensions, metric)
     check_searches(distribution, dimensions, metric, row_count=BRANCH_ROWS + 900)
 
 
-@pytest.mark.parametrize("dimensions", range(2, 33))
+@pytest.mark.parametrize("dimensions", [*range(2, 33), 384, 1024])
 def test_search_is_exact_in_every_dimension_with_fewer_rows_than_k(dimensions):
     check_searches("normal", dimensions, "l2", row_count=500 + dimensions)
 

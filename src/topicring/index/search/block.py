@@ -31,7 +31,7 @@ AXES_PER_WORD = 4
 _CODE_BITS = 4
 _MAX_CODE = (1 << _CODE_BITS) - 1
 _MAX_NORM = 0xFFFF  # Of a corner of the box.
-_MAX_SCORE = 32_000
+_MAX_SCORE = 28_000  # Leaves 3.75 for each of 1,024 axes.
 _ROUNDING_MARGIN = 2.0**-18
 _SQUARE_MARGIN = 1 + 2.0**-44
 # Far below the smallest float32, and avoids a division by zero.

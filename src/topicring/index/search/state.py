@@ -11,12 +11,12 @@ from numpy.typing import NDArray
 from topicring.curve.jit import compile_kernel
 from topicring.index.search.block import BLOCK_ROWS, BRANCH_BLOCKS
 from topicring.index.search.layout import Parts, view_structure
+from topicring.model.manifest import MAX_DIMENSIONS
 from topicring.model.vectors import Vectors
 
 HIT_DTYPE = np.dtype([("distance", np.float64), ("segment", np.int64), ("row", np.int64)], True)
 # Candidates are checked in batches, so that their cache misses overlap.
 CANDIDATE_BATCH_SIZE = 32
-_MAX_DIMENSIONS = 32
 
 Hits = NDArray[Any]
 
@@ -113,7 +113,7 @@ def create_state(is_cosine: bool) -> SearchState:
     state.block_distances = np.empty(BRANCH_BLOCKS, np.float64)
     state.square_offsets = np.empty(BRANCH_BLOCKS, np.float64)
     state.scales = np.empty(BRANCH_BLOCKS, np.float64)
-    state.coefficients = np.zeros((1 + _MAX_DIMENSIONS) * BRANCH_BLOCKS, np.int16)
+    state.coefficients = np.zeros((1 + MAX_DIMENSIONS) * BRANCH_BLOCKS, np.int16)
     state.scores = np.empty(BLOCK_ROWS, np.int16)
     state.candidates = np.empty(CANDIDATE_BATCH_SIZE + BLOCK_ROWS, np.int64)
     return state
