@@ -27,7 +27,7 @@ def write_catalog(path, rows, header=("source", "title", "description")):
     return str(path)
 
 
-@pytest.fixture(scope="module", params=[32])
+@pytest.fixture(scope="module", params=[384, 16])
 def cluster(request, tmp_path_factory):
     options = {"encoder": get_model_directory()}
     if request.param < 384:

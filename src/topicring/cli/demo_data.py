@@ -31,6 +31,9 @@ _TOPICS = {
     "Census microdata": ("population", "economy", "transport"),
     "Night sky survey": ("astronomy", "imagery", "atmosphere"),
 }
+_DESCRIPTOR_COUNT = 30_000
+_SAMPLE_ROW_COUNT = 2000
+_QUERY_WEIGHTS = {"ice": 0.9, "ocean": 0.7, "climate": 0.2, "imagery": 0.2}
 _AXIS_WEIGHTS = (0.9, 0.7, 0.3)
 _BACKGROUND_WEIGHT = 0.1
 _STANDARD_DEVIATION = 0.06
@@ -41,7 +44,36 @@ _REGIONS = ("Alaska", "Canada", "Finland", "Greenland", "Iceland", "Norway", "Sv
 class Catalog:
     vectors: NDArray[np.float32]
     sources: list[str]
-    titles: list[str]
+    metadata: list[dict[str, str]]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Scenario:
+    """An exchange, its catalog, and a query by either `vector` or `text`."""
+
+    cluster_options: dict[str, object]
+    metric: str
+    topic_space: str
+    catalog: Catalog
+    topic_name: str
+    vector: list[float] | None = None
+    text: str | None = None
+
+
+def create_vector_scenario() -> Scenario:
+    return Scenario(
+        cluster_options={
+            "topic_space": "demo",
+            "requires_topic_space": False,  # Its vectors are typed by hand, and have no model.
+            "axis_labels": AXIS_LABELS,
+            "sample": generate_catalog(_SAMPLE_ROW_COUNT).vectors,
+        },
+        metric="l2",
+        topic_space="demo",
+        catalog=generate_catalog(_DESCRIPTOR_COUNT),
+        topic_name=", ".join(f"{label} {weight}" for label, weight in _QUERY_WEIGHTS.items()),
+        vector=build_topic_vector(_QUERY_WEIGHTS),
+    )
 
 
 def build_topic_vector(weights: dict[str, float]) -> list[float]:
@@ -66,4 +98,4 @@ def generate_catalog(descriptor_count: int) -> Catalog:
         titles.append(f"{topic}, {regions[row]}, {years[row]}")
         sources.append(f"https://data.example/sets/{row}")
     vectors = rng.normal(centers[topic_indices], _STANDARD_DEVIATION).astype(np.float32)
-    return Catalog(vectors, sources, titles)
+    return Catalog(vectors, sources, [{"title": title} for title in titles])

@@ -3,6 +3,19 @@
 import itertools
 from typing import NamedTuple
 
+import click
+
+from topicring.cli.demo_data import Catalog, Scenario
+from topicring.encoder.encoder import create_encoder
+from topicring.model.encoder import (
+    TEXT_DIGEST_FIELD,
+    compute_encoder_digest,
+    compute_text_digest,
+    format_topic_space,
+)
+
+_MODEL = "sentence-transformers/all-MiniLM-L6-v2"
+_QUERY_TEXT = "how fast is the ice melting in the mountains of Norway"
 _DESCRIPTIONS = {
     "Sea ice extent": "Daily area of frozen ocean, from passive microwave satellites.",
     "Glacier mass balance": "Winter accumulation and summer melt, measured at stakes.",
@@ -56,6 +69,29 @@ class TextRow(NamedTuple):
     source: str
     title: str
     description: str
+
+
+def create_text_scenario() -> Scenario:
+    click.echo(f"Embedding the catalog with {_MODEL} (a first run downloads 90 MB).")
+    encoder, rows = create_encoder(_MODEL), list_text_rows()
+    texts = [f"{row.title}\n{row.description}" for row in rows]
+    vectors, encoder_digest = encoder.embed_texts(texts), compute_encoder_digest(encoder.spec)
+    metadata = [
+        {
+            "title": row.title,
+            "description": row.description,
+            TEXT_DIGEST_FIELD: compute_text_digest(encoder_digest, text),
+        }
+        for row, text in zip(rows, texts, strict=True)
+    ]
+    return Scenario(
+        cluster_options={"encoder": _MODEL, "sample": vectors},
+        metric="cosine",
+        topic_space=format_topic_space(encoder.spec),
+        catalog=Catalog(vectors, [row.source for row in rows], metadata),
+        topic_name=_QUERY_TEXT,
+        text=_QUERY_TEXT,
+    )
 
 
 def list_text_rows() -> list[TextRow]:

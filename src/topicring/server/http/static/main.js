@@ -8,6 +8,7 @@ import { clearAnswer, scrollToAnswer, showAnswer, showFailure, showMissingRanges
 import { RingView } from "./ring.js";
 import { MAX_K, checkAmbiguities, fetchAnswer } from "./search.js";
 import { TopicEditor } from "./topic.js";
+import { WordsEditor } from "./words.js";
 
 const POLL_INTERVAL_MS = 2000;
 const DEFAULT_K = "20";
@@ -35,24 +36,24 @@ function readUrl() {
 
 // "More like this" lasts until the topic is edited, or its source is withdrawn.
 function getCurrentLike() {
-  return getElement("vector").value === savedTopic ? readUrl().get("like") : null;
+  return editor.field.value === savedTopic ? readUrl().get("like") : null;
 }
 
 function restoreSearch() {
   const parameters = readUrl();
   isSliderEntry = false;
-  editor.setText(parameters.get("vector"));
-  savedTopic = getElement("vector").value;
+  editor.setText(parameters.get(editor.field.name));
+  savedTopic = editor.field.value;
   getElement("k").value = parameters.get("k") ?? DEFAULT_K;
   getElement("distinct").checked = parameters.get("distinct") !== "false";
   showFilters(parameters);
-  if (parameters.has("vector") || parameters.has("like")) {
+  if (parameters.has(editor.field.name) || parameters.has("like")) {
     runSearch(() => readForm(parameters.get("like")));
     return;
   }
   ++latestSearchNumber;
   displayed = null;
-  clearAnswer();
+  clearAnswer(editor.hint);
   ringView.setAnswer(null);
   showFailure(null);
   showProgress(false);
@@ -63,7 +64,7 @@ function saveSearch(parameters, isSlider = false) {
   const hash = `#${parameters}`;
   const shouldReplace = hash === location.hash || (isSlider && isSliderEntry);
   isSliderEntry = isSlider;
-  savedTopic = getElement("vector").value;
+  savedTopic = editor.field.value;
   history[shouldReplace ? "replaceState" : "pushState"](null, "", hash);
   return parameters;
 }
@@ -74,7 +75,7 @@ function buildQuery(parameters) {
     throw new Error(`Top must be a whole number from 1 to ${MAX_K.toLocaleString("en")}.`);
   }
   const like = parameters.get("like");
-  const topic = like ? { like } : { vector: editor.getVector() };
+  const topic = like ? { like } : editor.getTopic();
   const distinct = parameters.has("distinct") ? null : "source";
   return { ...topic, k, distinct, explain: true };
 }
@@ -156,7 +157,9 @@ async function fetchRandomVector({ dimensions, bounds: [low, high] }) {
 function connectForm(exchange) {
   getElement("exchange").textContent =
     `${exchange.topic_space} · ${exchange.dimensions} axes · ${exchange.metric} distance`;
-  editor = new TopicEditor(exchange, () => runSearch(() => saveSearch(readForm(), true), false));
+  editor = exchange.encoder
+    ? new WordsEditor()
+    : new TopicEditor(exchange, () => runSearch(() => saveSearch(readForm(), true), false));
   const searchTopic = () => runSearch(() => saveSearch(readForm()));
   const clickHandlers = {
     random: () => runSearch(async (isLatest) => {
@@ -177,7 +180,7 @@ function connectForm(exchange) {
   for (const [id, handler] of Object.entries(clickHandlers)) {
     getElement(id).addEventListener("click", handler);
   }
-  getElement("topic").addEventListener("input", markOutdatedList);
+  for (const id of ["topic", "words"]) getElement(id).addEventListener("input", markOutdatedList);
   getElement("topic").addEventListener("submit", (event) => {
     event.preventDefault();
     runSearch(() => saveSearch(readForm(getCurrentLike())));

@@ -18,9 +18,9 @@ export function showAnswer({ results, partial, stats }, { milliseconds, hasFilte
   getElement("results").replaceChildren(...results.map((hit) => createResult(hit, onLike)));
 }
 
-export function clearAnswer() {
+export function clearAnswer(hint) {
   for (const id of ["partial", "empty", "origin", "exports"]) getElement(id).hidden = true;
-  getElement("stats").textContent = "Set a topic by its axes, or paste a vector.";
+  getElement("stats").textContent = hint;
   getElement("results").replaceChildren();
 }
 
@@ -52,10 +52,12 @@ export function scrollToAnswer() {
 }
 
 function createResult(hit, onLike) {
-  const details = Object.entries(hit.metadata).filter(([name]) => name !== "title")
+  const { title, description: summary, _text_digest, ...others } = hit.metadata;
+  const details = Object.entries(others)
     .map(([name, value]) => `${name}: ${formatValue(value)}`);
   const description = createElement("div", { className: "description" },
     ...createName(hit),
+    createElement("span", { className: "summary" }, formatValue(summary ?? "")),
     createElement("span", { className: "muted" }, [hit.publisher, ...details].join(" · ")));
   const ranking = createElement("div", { className: "ranking" },
     createElement("span", { className: "muted" }, `distance ${hit.distance.toPrecision(3)}`),

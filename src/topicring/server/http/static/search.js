@@ -20,6 +20,10 @@ export async function fetchAnswer(query, alternatives) {
   if (alternatives.length === 1 && !alternatives[0].tests.length) {
     return fetchJson("v1/query", { ...query, filter: alternatives[0].filter });
   }
+  if (query.text) { // All pages need one vector, and peers embed a text slightly differently.
+    const { vector } = await fetchJson("v1/query", { text: query.text, k: 1, max_ranges: 1 });
+    query = { ...query, text: null, vector };
+  }
   const pages = [];
   let results = [];
 

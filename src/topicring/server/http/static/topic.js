@@ -3,8 +3,11 @@
 import { createElement, getElement } from "./format.js";
 import { parseVector } from "./vector.js";
 
+const MAX_SLIDER_COUNT = 32;
+
 export class TopicEditor {
-  #text = getElement("vector");
+  field = getElement("vector");
+  hint = "Set a topic by its axes, or paste a vector.";
   #labels;
   #isCosine;
   #initialVector;
@@ -15,20 +18,21 @@ export class TopicEditor {
     this.#labels = labels ?? Array.from({ length: dimensions }, (_, axis) => `v${axis}`);
     this.#isCosine = metric === "cosine";
     this.#initialVector = Array(dimensions).fill(Math.min(Math.max(0, bounds[0]), bounds[1]));
-    this.#axes = this.#labels.map((label, axis) => this.#createAxis(axis, label, bounds, onChange));
-    this.#text.addEventListener("input", () => this.#followText());
+    const hasSliders = labels || dimensions <= MAX_SLIDER_COUNT;
+    this.#axes = (hasSliders ? this.#labels : []).map((label, axis) => this.#createAxis(axis, label, bounds, onChange));
+    this.field.addEventListener("input", () => this.#followText());
   }
 
-  getVector() {
-    const vector = parseVector(this.#text.value, this.#labels);
+  getTopic() {
+    const vector = parseVector(this.field.value, this.#labels);
     if (this.#isCosine && !vector.some(Math.fround)) {
       throw new Error("Set at least one axis: this exchange compares directions, and zero has none.");
     }
-    return vector;
+    return { vector };
   }
 
   setVector(vector) {
-    this.#text.value = vector.map(shortenCoordinate).join(", ");
+    this.field.value = vector.map(shortenCoordinate).join(", ");
     this.#moveSliders(vector);
   }
 
@@ -36,13 +40,13 @@ export class TopicEditor {
   setText(text) {
     this.setVector(this.#initialVector);
     if (text === null) return;
-    this.#text.value = text;
+    this.field.value = text;
     this.#followText();
   }
 
   #followText() {
     try {
-      this.#moveSliders(parseVector(this.#text.value, this.#labels));
+      this.#moveSliders(parseVector(this.field.value, this.#labels));
     } catch {
       // The text is unfinished. A search reports the reason.
     }
@@ -63,7 +67,7 @@ export class TopicEditor {
     // A touch moves the slider at once. If it becomes a scroll, the browser cancels the pointer.
     let textBeforeTouch, isScrolling;
     slider.addEventListener("pointerdown", () => {
-      [textBeforeTouch, isScrolling] = [this.#text.value, false];
+      [textBeforeTouch, isScrolling] = [this.field.value, false];
     });
     slider.addEventListener("pointercancel", () => {
       isScrolling = true;
