@@ -10,8 +10,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from click.testing import CliRunner
+from playwright.sync_api import expect
 
-from tests.support.encoder_models import get_model_directory, link_model
+from tests.support.browser import launch_browser
+from tests.support.encoder_models import get_model_directory, link_model, require_hub
 from topicring import AsyncClient, Client, InvalidRequestError, LocalCluster, UnavailableError
 from topicring.cli.demo_text_data import list_text_rows
 from topicring.cli.main import main
@@ -103,6 +105,45 @@ async def test_every_interface_returns_the_models_own_nearest(
     second = client.query(first.vector, k=10, after=first.results[-1])
     assert [hit.source for hit in first.results + second.results] == expected
     assert second.vector is None
+
+
+def test_page_searches_in_words(cluster, client, run_command, tmp_path):
+    catalog = write_catalog(tmp_path / "catalog.csv", ROWS)
+    run_command("import", catalog, *TEXT_OPTIONS, "--metadata-column", "description")
+    text = "<b>whales</b> & dolphins"
+    hits = client.query(text=text).results
+    with launch_browser() as browser:
+        page, errors = browser.new_page(), []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.goto(cluster.urls[0])
+        expect(page.get_by_role("searchbox")).to_be_focused()
+        expect(page.get_by_role("slider")).to_have_count(0)
+        page.keyboard.type(f"{text}\n")
+        for _ in range(2):
+            titles = page.locator("#results .title")
+            expect(titles).to_have_text([hit.metadata["title"] for hit in hits])
+            expect(page.get_by_role("searchbox")).to_have_value(text)
+            page.reload()
+        first = page.locator("#results li").first
+        expect(first.locator(".summary")).to_have_text(hits[0].metadata["description"])
+        expect(first.locator(".description .muted")).to_have_text("local")
+        expect(first.get_by_role("link")).to_have_attribute("href", hits[0].source)
+
+        page.get_by_role("button", name="Add a metadata condition").click()
+        page.locator(".condition input").first.fill("title")
+        page.locator(".condition select").select_option("≥")
+        page.locator(".condition input").last.fill("2015")
+        page.get_by_role("button", name="Search", exact=True).click()
+        expect(page.locator("#outdated")).to_be_hidden()
+        expect(page.locator("#error")).to_be_hidden()
+        assert errors == []
+
+
+def test_demo_verifies_a_search_in_words():
+    require_hub()
+    result = CliRunner().invoke(main, ["demo", "--text"])
+    assert (result.exit_code, result.output.count("match brute force")) == (0, 2), result.output
+    assert "Glacier mass balance, Norway" in result.output
 
 
 @pytest.mark.parametrize(

@@ -4,14 +4,14 @@ import csv
 import io
 import json
 import re
-import shutil
 from collections import Counter
 from urllib.parse import urlencode
 
 import pytest
 from msgspec.structs import replace
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
+from tests.support.browser import launch_browser
 from tests.support.fake_peer import FakePeer, create_intervals, create_record, serve_peer
 from tests.support.http_server import ServerHarness
 from topicring.model.errors import UnavailableError
@@ -19,20 +19,11 @@ from topicring.model.filters import compile_filter
 from topicring.model.ring import HandoffSummary
 from topicring.oracle.filters import matches_filter
 
-BROWSER_PATH = next(
-    filter(None, map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))), None
-)
-pytestmark = pytest.mark.skipif(BROWSER_PATH is None, reason="needs chromium or Chrome on PATH")
-
 
 @pytest.fixture(scope="module")
 def browser():
-    expect.set_options(timeout=30_000)
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(
-            executable_path=BROWSER_PATH,
-            args=["--disable-gpu", "--disable-quic", "--disable-background-networking"],
-        )
+    with launch_browser() as browser:
+        yield browser
 
 
 @pytest.fixture
