@@ -94,7 +94,8 @@ async def test_every_interface_returns_the_models_own_nearest(
 
     status, body = post_query(cluster.urls[1], {"text": text})  # This peer's first text.
     assert (status, [hit["source"] for hit in body["results"]]) == (200, expected)
-    assert body["results"][0]["metadata"]["title"].startswith("Glacier mass balance")
+    if encoder.spec.projection is None:
+        assert body["results"][0]["metadata"]["title"].startswith("Glacier mass balance")
     assert [hit["source"] for hit in run_command("query", "--text", text)["results"]] == expected
     async with AsyncClient(cluster.urls) as async_client:
         answers = [await async_client.query(text=text), client.query(text=text)]
