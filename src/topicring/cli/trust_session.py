@@ -34,8 +34,9 @@ from topicring.transport.endpoint import Endpoint
 from topicring.trust.authority import Authority
 from topicring.trust.founding_ticket import discard_ticket
 from topicring.trust.renewal import Renewer
-from topicring.trust.revocation import RevocationList, unite_lists, verify_revocations
+from topicring.trust.revocation import RevocationList, unite_lists
 from topicring.trust.ring_file import RING_FILE, RingFile, read_ring_file, write_ring_file
+from topicring.trust.roots import verify_revocations
 
 _CALL_TIMEOUT = 10.0
 _MIN_RETRY_TIMEOUT = 1.0

@@ -9,7 +9,7 @@ from topicring.client.effects import Procedure
 from topicring.client.encoding import check_unique_labels, convert_descriptor, encode_body
 from topicring.client.errors import BulkWriteError
 from topicring.client.ordering import BatchIdentity
-from topicring.client.refusals import is_state_dependent
+from topicring.client.refusals import decode_error, is_state_dependent
 from topicring.client.retry import (
     RequestAttempts,
     RunningWrite,
@@ -33,7 +33,6 @@ from topicring.model.errors import (
     OutcomeUnknownError,
     TooLargeError,
     TopicringError,
-    build_error,
 )
 
 # Even rows of the largest valid size keep such a batch below the body limit.
@@ -74,7 +73,7 @@ class _Batch:
             if result.error is None:
                 self.results[index] = result
                 continue
-            error = build_error(result.error.code, result.error.message)
+            error = decode_error(result.error)
             call.record_refusal(error)
             earlier = call.unknown_outcome or self._errors.get(index)
             self._errors[index] = merge_errors(earlier, error)
@@ -95,7 +94,9 @@ class _Batch:
 
     def record_error(self, error: TopicringError) -> None:
         if first_row := self.first_row + self.first_sent_index:
-            error = type(error)(f"in the batch that starts at row {first_row}: {error}")
+            error = type(error)(
+                f"in the batch that starts at row {first_row}: {error}", reason=error.reason
+            )
         for index in self.pending:
             self._errors[index] = merge_errors(self._errors.get(index), error)
 

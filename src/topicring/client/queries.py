@@ -180,7 +180,7 @@ def _send_batch(
                 continue
             detail = item.error or api.ErrorDetail(TopicringError.code, "the answer is empty")
             message = _explain_refusal(call, detail.message)
-            failure = build_error(detail.code, f"row {row}: {message}")
+            failure = build_error(detail.code, f"row {row}: {message}", detail.reason)
             if not is_retryable(failure):
                 raise failure
         answered = (row for row in rows if row in answers)

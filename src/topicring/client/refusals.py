@@ -4,14 +4,18 @@ import re
 
 from topicring.client.claims import decode_claims
 from topicring.model import error_texts
+from topicring.model.api import ErrorDetail
 from topicring.model.errors import (
     ClockSkewError,
+    ErrorReason,
     InsufficientStorageError,
     OverloadedError,
     QuotaExceededError,
     RequestExpiredError,
+    TopicringError,
     UnauthenticatedError,
     UnavailableError,
+    build_error,
 )
 
 # Peers refuse a key that is over 60 s ahead of their clocks. The rest allows for their offsets.
@@ -27,17 +31,22 @@ _STATE_DEPENDENT_REFUSALS = (
     UnavailableError,
 )
 # These share their codes with refusals that every copy gets.
-_STATE_DEPENDENT_TEXTS = (
-    error_texts.INCOMPLETE_BODY,
-    error_texts.PLAIN_HTTP,
-    error_texts.EARLIER_ATTEMPT,
+_STATE_DEPENDENT_REASONS = (
+    ErrorReason.INCOMPLETE_BODY,
+    ErrorReason.PLAIN_HTTP,
+    ErrorReason.ABSENT_AFTER_EARLIER_ATTEMPT,
 )
+
+
+def decode_error(detail: ErrorDetail) -> TopicringError:
+    reason = detail.reason or error_texts.infer_reason(detail.message)
+    return build_error(detail.code, detail.message, reason)
 
 
 def is_state_dependent(error: object) -> bool:
     """Return whether `error` depends on the time or the peer, so another copy may be applied."""
-    return isinstance(error, _STATE_DEPENDENT_REFUSALS) or any(
-        text in str(error) for text in _STATE_DEPENDENT_TEXTS
+    return isinstance(error, _STATE_DEPENDENT_REFUSALS) or (
+        isinstance(error, TopicringError) and error.reason in _STATE_DEPENDENT_REASONS
     )
 
 

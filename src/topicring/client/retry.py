@@ -13,8 +13,7 @@ import msgspec
 from topicring.client.claims import decode_claims
 from topicring.client.effects import HttpRequest, HttpResponse, Procedure, Reply, TransportFailure
 from topicring.client.peers import PeerSelector, is_confidential, normalize_url
-from topicring.client.refusals import is_state_dependent, may_have_accepted_token
-from topicring.model import error_texts
+from topicring.client.refusals import decode_error, is_state_dependent, may_have_accepted_token
 from topicring.model.api import (
     DEFAULT_READ_TIMEOUT,
     DEFAULT_WRITE_TIMEOUT,
@@ -24,6 +23,7 @@ from topicring.model.api import (
 )
 from topicring.model.errors import (
     ERROR_CODES,
+    ErrorReason,
     ForbiddenError,
     InsufficientStorageError,
     InvalidRequestError,
@@ -34,7 +34,6 @@ from topicring.model.errors import (
     TopicringError,
     UnauthenticatedError,
     UnavailableError,
-    build_error,
 )
 from topicring.model.request_id import (
     format_request_id,
@@ -56,7 +55,7 @@ MAX_BACKOFF = 2.0
 # By default, a client that has never reached a peer gives up after this many tries of each URL.
 FIRST_CONTACT_TRIES = 2
 
-_ABSENT_DESCRIPTOR_PREFIXES = (error_texts.ABSENT_DESCRIPTOR, error_texts.NOTHING_DELETED)
+_ABSENCE_REASONS = (ErrorReason.ABSENT_DESCRIPTOR, ErrorReason.ABSENT_AFTER_EARLIER_ATTEMPT)
 
 
 def is_retryable(error: TopicringError) -> bool:
@@ -332,13 +331,13 @@ class RequestAttempts:
             raise self._classify_foreign_response(url, reply, lost_reply_type) from None
         if detail.code not in ERROR_CODES:  # API gateways use the same JSON structure.
             raise self._classify_foreign_response(url, reply, lost_reply_type)
-        error = build_error(detail.code, detail.message)
-        is_absent = detail.message.startswith(_ABSENT_DESCRIPTOR_PREFIXES)
-        if isinstance(error, NotFoundError) and not is_absent:
-            if not detail.message.startswith(error_texts.UNKNOWN_PATH):
+        error = decode_error(detail)
+        if isinstance(error, NotFoundError) and error.reason not in _ABSENCE_REASONS:
+            if error.reason != ErrorReason.UNKNOWN_PATH:  # Gateways have reasons of their own.
                 raise self._classify_foreign_response(url, reply, lost_reply_type)
             self._foreign_urls.add(url)
-            raise InvalidRequestError(f"url {url} does not lead to a peer's API: {error}")
+            message = f"url {url} does not lead to a peer's API: {error}"
+            raise InvalidRequestError(message, reason=error.reason)
         is_refusal = is_retryable(error) or isinstance(error, InsufficientStorageError)
         if reply.status >= 500 and not is_refusal:
             raise lost_reply_type(f"{url} failed: {error}")

@@ -14,6 +14,7 @@ from urllib.parse import urlencode
 
 from topicring.client.effects import Procedure
 from topicring.client.encoding import encode_body
+from topicring.client.refusals import decode_error
 from topicring.client.retry import (
     RequestAttempts,
     RunningWrite,
@@ -21,15 +22,15 @@ from topicring.client.retry import (
     UnknownWrite,
     is_retryable,
 )
-from topicring.model import api, error_texts
+from topicring.model import api
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
 from topicring.model.errors import (
+    ErrorReason,
     InvalidRequestError,
     OutcomeUnknownError,
     TooLargeError,
     TopicringError,
     UnavailableError,
-    build_error,
 )
 from topicring.model.manifest import MAX_DIMENSIONS
 
@@ -254,7 +255,7 @@ def _compute_ids(
         ids = yield from _post_in_parts(post_rows, [row for _, row in owned_rows])
     except (InvalidRequestError, TooLargeError) as error:
         # A stalled upload has the same code, but proves nothing.
-        if not error_texts.INVALID_ROW_PATTERN.match(str(error)):
+        if error.reason not in (ErrorReason.INVALID_ITEM, ErrorReason.INVALID_PUBLISHER):
             raise
         if len(writes) > 1:
             yield from _compute_ids(session, parent, writes[: len(writes) // 2])
@@ -299,7 +300,7 @@ def _cancel_ids(
                 return successes
             call.avoid_peer()  # It may be this peer that is partitioned, rather than the range.
             part = list(failures)
-            error = build_error(failures[part[0]].code, failures[part[0]].message)
+            error = decode_error(failures[part[0]])
             if not (is_retryable(error) and (yield from call.wait_for_retry())):
                 raise error
 

@@ -4,6 +4,7 @@ from urllib.parse import urlencode
 
 from topicring.client.effects import Procedure
 from topicring.client.errors import PartialDeletionError
+from topicring.client.refusals import decode_error
 from topicring.client.retry import URLS_PER_ROUND, RequestAttempts, RunningWrite, Session
 from topicring.client.settlement import cancel_unknown_source_writes, send_attempts, track_write
 from topicring.model import api
@@ -13,7 +14,6 @@ from topicring.model.errors import (
     NotFoundError,
     OutcomeUnknownError,
     TopicringError,
-    build_error,
 )
 from topicring.model.request_id import compute_guard_key, parse_request_id
 
@@ -50,9 +50,7 @@ def delete_source(
         if not response.partial:
             return deleted
         errors = {
-            result.id: build_error(result.error.code, result.error.message)
-            for result in response.results
-            if result.error
+            result.id: decode_error(result.error) for result in response.results if result.error
         }
         unknown = {
             key: error

@@ -25,6 +25,7 @@ from topicring.curve.interval_set import IntervalSet
 from topicring.model import error_texts
 from topicring.model.api import MAX_BATCH_SIZE
 from topicring.model.errors import (
+    ErrorReason,
     InvalidRequestError,
     NotFoundError,
     OutcomeUnknownError,
@@ -110,7 +111,10 @@ async def delete_source(
         suffix = f"; {error_texts.EARLIER_ATTEMPT}, and may have deleted some" if is_repeat else ""
         raise NotFoundError(
             f"{error_texts.NOTHING_DELETED}except must be the id of one of "
-            f"{selector.publisher}'s descriptors of this source, got {kept_key.hex()}{suffix}"
+            f"{selector.publisher}'s descriptors of this source, got {kept_key.hex()}{suffix}",
+            reason=ErrorReason.ABSENT_AFTER_EARLIER_ATTEMPT
+            if is_repeat
+            else ErrorReason.ABSENT_DESCRIPTOR,
         )
     if keys and is_repeat:
         return dict.fromkeys(keys, InvalidRequestError(_REPEAT_MESSAGE)), missing

@@ -17,8 +17,8 @@ from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.files.formats import BATCH_ROW_COUNT, ProgressCallback
 from topicring.files.listed_rows import ListedRows
-from topicring.model import api, error_texts
-from topicring.model.errors import InvalidRequestError, UnavailableError
+from topicring.model import api
+from topicring.model.errors import ErrorReason, InvalidRequestError, UnavailableError
 
 # A listing misses a source that moves at random with a probability of at most 1/e.
 MAX_LISTING_COUNT = 12
@@ -70,7 +70,7 @@ class ProvenListing:
                 since, skipped_ranges=self.missing_ranges, allow_partial=self._allows_partial
             )
         except InvalidRequestError as error:
-            if error_texts.UNKNOWN_PATH not in str(error):
+            if error.reason != ErrorReason.UNKNOWN_PATH:
                 raise
             self._allows_partial = False  # A peer of release 0.5.0 cannot list a single range.
             return api.DeletionCheck(None, None, [])

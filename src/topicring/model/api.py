@@ -123,9 +123,10 @@ class BatchDeleteRequest(Struct, forbid_unknown_fields=True):
     ids: Annotated[list[str], Meta(max_length=MAX_BATCH_SIZE)]
 
 
-class ErrorDetail(Struct, frozen=True, gc=False):
+class ErrorDetail(Struct, frozen=True, gc=False, omit_defaults=True):
     code: str
     message: str
+    reason: str | None = None
 
 
 class ErrorResponse(Struct, frozen=True):

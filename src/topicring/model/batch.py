@@ -252,7 +252,7 @@ def build_batch(
             encoded_sources.append(validate_source(source))
             payloads.append(encode_payload(name, source, encode_metadata(row_metadata)))
     except InvalidRequestError as error:
-        raise InvalidRequestError(error_texts.describe_invalid_row(len(payloads), error)) from None
+        raise error_texts.build_row_error(len(payloads), error) from None
     vector_data = stored.tobytes()
     keys = _compute_keys(manifest, publishers, encoded_sources, vector_data)
     offsets = np.fromiter(itertools.accumulate(map(len, payloads), initial=0), np.uint32).tobytes()

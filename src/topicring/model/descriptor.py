@@ -15,7 +15,7 @@ import msgspec
 
 from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
 from topicring.model import error_texts
-from topicring.model.errors import InvalidRequestError
+from topicring.model.errors import ErrorReason, InvalidRequestError
 
 MAX_PUBLISHER_BYTES = 64
 MAX_SOURCE_BYTES = 2048
@@ -37,7 +37,8 @@ def validate_publisher(name: object) -> None:
     if not isinstance(name, str) or not _PUBLISHER_PATTERN.fullmatch(name):
         raise InvalidRequestError(
             f"{error_texts.INVALID_PUBLISHER}be 1 to {MAX_PUBLISHER_BYTES} ASCII letters, digits "
-            f"or '._@-', starting with a letter or digit, got {reprlib.repr(name)}"
+            f"or '._@-', starting with a letter or digit, got {reprlib.repr(name)}",
+            reason=ErrorReason.INVALID_PUBLISHER,
         )
 
 

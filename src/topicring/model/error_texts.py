@@ -1,30 +1,41 @@
-"""The parts of error messages that tell a client more than the code does.
+"""The parts of error messages that release 0.5.0 uses instead of an `ErrorReason`.
 
-Peers build their messages from these, and clients search for them. They are part of the protocol:
-other releases send and expect the same texts, so none may change.
+Its clients search for them, so peers build their messages from them, and none may change. Its peers
+send no reason, so `infer_reason` derives one.
 """
 
 import re
 
-# Each `not_found` of a peer starts with one of these. With any other, the response is a gateway's.
+from topicring.model.errors import ErrorReason, InvalidRequestError
+
 UNKNOWN_PATH = "unknown path "
 ABSENT_DESCRIPTOR = "no descriptor has id "
 NOTHING_DELETED = "nothing was deleted: "
-
-# Another copy of the request may be applied, although these refusals have a permanent code.
 INCOMPLETE_BODY = "body is incomplete after "
 PLAIN_HTTP = "not accepted over plain HTTP"
 EARLIER_ATTEMPT = "an earlier attempt was recorded"
+INVALID_PUBLISHER = "publisher must "
+UNKNOWN_PARAMETER = "unknown query parameter "  # Its name follows, in single quotes.
 
 WRONG_ISSUER = "not issued by exchange "  # The exchange's id and a space follow.
-UNKNOWN_PARAMETER = "unknown query parameter "  # Its name follows, in single quotes.
 # Only from release 0.5.0.
 UNKNOWN_TIME_BOUND_PATTERN = re.compile(r"must be a UTC time with|or a number, got \{'time': ")
 
-INVALID_PUBLISHER = "publisher must "
-# Matches a refusal for the content of a row. The decoder names a row by its JSON path.
-INVALID_ROW_PATTERN = re.compile(rf"row \d+: |descriptors\[\d+\]|{INVALID_PUBLISHER}")
+# The first that matches the start of a message applies.
+_PATTERNS = {
+    ErrorReason.ABSENT_AFTER_EARLIER_ATTEMPT: f"{NOTHING_DELETED}.*{EARLIER_ATTEMPT}",
+    ErrorReason.ABSENT_DESCRIPTOR: f"{ABSENT_DESCRIPTOR}|{NOTHING_DELETED}except ",
+    ErrorReason.UNKNOWN_PATH: UNKNOWN_PATH,
+    ErrorReason.INCOMPLETE_BODY: INCOMPLETE_BODY,
+    ErrorReason.PLAIN_HTTP: f"a token is {PLAIN_HTTP}",
+    ErrorReason.INVALID_ITEM: r"row \d+: |descriptors\[\d+\]",
+    ErrorReason.INVALID_PUBLISHER: INVALID_PUBLISHER,
+}
 
 
-def describe_invalid_row(row_index: int, error: Exception) -> str:
-    return f"row {row_index}: {error}"
+def infer_reason(message: str) -> ErrorReason | None:
+    return next((reason for reason, text in _PATTERNS.items() if re.match(text, message)), None)
+
+
+def build_row_error(row_index: int, error: Exception) -> InvalidRequestError:
+    return InvalidRequestError(f"row {row_index}: {error}", reason=ErrorReason.INVALID_ITEM)

@@ -1,6 +1,20 @@
 """Every refusal, with the stable code that crosses the peer protocol and the HTTP API."""
 
+import enum
 from typing import ClassVar
+
+
+class ErrorReason(enum.StrEnum):
+    """Tells apart the refusals with one code that a client must treat differently."""
+
+    UNKNOWN_PATH = "unknown_path"
+    ABSENT_DESCRIPTOR = "absent_descriptor"
+    # The same, for the repeat of a deletion by source whose earlier attempt may have deleted some.
+    ABSENT_AFTER_EARLIER_ATTEMPT = "absent_after_earlier_attempt"
+    INCOMPLETE_BODY = "incomplete_body"
+    PLAIN_HTTP = "plain_http"
+    INVALID_ITEM = "invalid_item"
+    INVALID_PUBLISHER = "invalid_publisher"
 
 
 class TopicringError(Exception):
@@ -8,6 +22,11 @@ class TopicringError(Exception):
 
     code: ClassVar[str] = "internal"
     http_status: ClassVar[int] = 500
+    reason: str | None = None  # An `ErrorReason`, or a newer peer's.
+
+    def __init__(self, *args: object, reason: str | None = None) -> None:
+        super().__init__(*args)
+        self.reason = reason
 
 
 class InvalidRequestError(TopicringError):
@@ -98,6 +117,6 @@ _ERROR_TYPES = {error_type.code: error_type for error_type in TopicringError.__s
 ERROR_CODES = (TopicringError.code, *_ERROR_TYPES)
 
 
-def build_error(code: str, message: str) -> TopicringError:
+def build_error(code: str, message: str, reason: str | None = None) -> TopicringError:
     """Return the exception for a received `code`; the root type if the code is unknown."""
-    return _ERROR_TYPES.get(code, TopicringError)(message)
+    return _ERROR_TYPES.get(code, TopicringError)(message, reason=reason)

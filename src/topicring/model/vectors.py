@@ -71,7 +71,7 @@ def _canonicalize_rows(values: object, dimensions: int, metric: Metric) -> Vecto
         try:
             vectors[index] = canonicalize_vector(row, dimensions, metric)
         except InvalidRequestError as error:
-            raise InvalidRequestError(error_texts.describe_invalid_row(index, error)) from None
+            raise error_texts.build_row_error(index, error) from None
     return vectors
 
 

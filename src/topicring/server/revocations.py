@@ -9,12 +9,8 @@ from topicring.gossip.gossip import Gossip
 from topicring.model.errors import UnauthenticatedError
 from topicring.protocol.method import Method, Sender
 from topicring.transport.endpoint import Endpoint
-from topicring.trust.revocation import (
-    RevocationList,
-    RevocationSet,
-    unite_lists,
-    verify_revocations,
-)
+from topicring.trust.revocation import RevocationList, RevocationSet, unite_lists
+from topicring.trust.roots import verify_revocations
 from topicring.trust.tokens import TokenVerifier
 
 logger = logging.getLogger(__name__)

@@ -23,8 +23,8 @@ from topicring.trust.authority import (
 from topicring.trust.issuances import Issuance, Subject
 from topicring.trust.names import validate_admitted_name
 from topicring.trust.replacement import allow_intermediates
-from topicring.trust.revocation import group_publisher_entries, verify_revocations
-from topicring.trust.roots import Root, RootHistory
+from topicring.trust.revocation import group_publisher_entries
+from topicring.trust.roots import Root, RootHistory, verify_revocations
 
 _KEY_FILE = "institution.key"
 

@@ -31,9 +31,8 @@ from topicring.trust.revocation import (
     create_publisher_entry,
     group_publisher_entries,
     unite_lists,
-    verify_revocations,
 )
-from topicring.trust.roots import Root, RootHistory
+from topicring.trust.roots import Root, RootHistory, verify_revocations
 from topicring.trust.signing import DocumentKind, sign_document
 from topicring.trust.tokens import Claims, decode_token
 

@@ -14,8 +14,8 @@ from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest, require_manifest_format
 from topicring.runtime.files import write_private_file
 from topicring.trust.certificates import decode_chain, is_issued_by, read_expiry, read_subject
-from topicring.trust.revocation import RevocationList, verify_revocations
-from topicring.trust.roots import Root, RootHistory
+from topicring.trust.revocation import RevocationList
+from topicring.trust.roots import Root, RootHistory, verify_revocations
 from topicring.trust.tokens import TokenVerifier
 
 

@@ -7,14 +7,11 @@ import hashlib
 import secrets
 from collections import defaultdict
 from collections.abc import Collection, Iterable
-from typing import TYPE_CHECKING, Literal
+from typing import Literal
 
 import msgspec
 
 from topicring.trust.names import is_within, qualify_name
-
-if TYPE_CHECKING:
-    from topicring.trust.roots import RootHistory
 
 # A digest of a publisher's older revocations, and the ids of the newest, which a peer may lack.
 PublisherEpoch = tuple[str, tuple[str, ...]]
@@ -122,19 +119,3 @@ def unite_lists(revocation_lists: Iterable[RevocationList]) -> RevocationList:
         frozenset().union(*(each.peer_names for each in lists)),
         frozenset().union(*(each.institutions for each in lists)),
     )
-
-
-def verify_revocations(
-    signed_list: bytes, roots: "RootHistory", *, is_local: bool = False
-) -> RevocationList:
-    """Decode `signed_list`; empty bytes stand for version 0. Raises `UnauthenticatedError`.
-
-    Only a directory's own file stays valid once an update has replaced the lists of its key.
-    """
-    if not signed_list:
-        return RevocationList()
-    first_sequence = 0 if is_local else roots.last_retirement.sequence
-    revocations, signer = roots.verify_document(
-        signed_list, RevocationList, "revocation-list", first_sequence
-    )
-    return revocations.restrict_to(signer)

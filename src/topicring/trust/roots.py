@@ -119,3 +119,19 @@ class RootHistory:
         return digest in self.current.institution_digests or any(
             certificates.is_issued_by(signer, root.decode_certificate()) for root in roots
         )
+
+
+def verify_revocations(
+    signed_list: bytes, roots: RootHistory, *, is_local: bool = False
+) -> RevocationList:
+    """Decode `signed_list`; empty bytes stand for version 0. Raises `UnauthenticatedError`.
+
+    Only a directory's own file stays valid once an update has replaced the lists of its key.
+    """
+    if not signed_list:
+        return RevocationList()
+    first_sequence = 0 if is_local else roots.last_retirement.sequence
+    revocations, signer = roots.verify_document(
+        signed_list, RevocationList, "revocation-list", first_sequence
+    )
+    return revocations.restrict_to(signer)

@@ -1,13 +1,16 @@
-"""The client classifies some refusals by their text, whichever release has sent them."""
+"""The client classifies some refusals by their reason, or by their text if a peer sends none."""
 
 import json
 import socket
 
+import msgspec
 import pytest
 
-from tests.support.client.scripted_replies import ScriptedShell, create_forwarded_error
-from topicring.client.refusals import is_state_dependent, may_have_accepted_token
+from tests.support.client.scripted_replies import ScriptedShell
+from topicring.client.effects import HttpResponse
+from topicring.client.refusals import decode_error, is_state_dependent, may_have_accepted_token
 from topicring.model import error_texts, errors
+from topicring.model.api import ErrorDetail, ErrorResponse
 from topicring.model.manifest import Manifest
 from topicring.trust.authority import Authority
 
@@ -29,6 +32,17 @@ RELEASED_MESSAGES = {
     "with a letter or digit, got '?'",
     "invalid_type": "descriptors[0].source is invalid (Expected `str`, got `int`): 1",
 }
+CODES = {
+    "unknown_path": "not_found",
+    "absent_descriptor": "not_found",
+    "plain_http": "forbidden",
+    "wrong_issuer": "unauthenticated",
+}
+REASONS = {
+    **{name: name for name in RELEASED_MESSAGES},
+    **dict.fromkeys(["invalid_vector", "invalid_source", "invalid_type"], "invalid_item"),
+    **dict.fromkeys(["wrong_issuer", "unknown_parameter"]),
+}
 INVALID_ROWS = {
     "invalid_vector": {"vector": [1], "source": "s"},
     "invalid_source": {"vector": [1, 2, 3], "source": ""},
@@ -43,14 +57,14 @@ def foreign_token(tmp_path):
 
 
 @pytest.fixture(params=["0.4.0", "current"])
-def get_message(request, server, monkeypatch, foreign_token):
-    """Return a function from the name of a refusal to its message in one release."""
+def get_detail(request, server, monkeypatch, foreign_token):
+    """Return a function from the name of a refusal to its `ErrorDetail` in one release."""
     if request.param == "0.4.0":
-        return RELEASED_MESSAGES.get
+        return lambda name: ErrorDetail(CODES.get(name, "invalid_request"), RELEASED_MESSAGES[name])
 
-    def request_message(name):
+    def request_error(name):
         if name == "incomplete_body":
-            return send_incomplete_body(server)["error"]["message"]
+            return send_incomplete_body(server)["error"]
         if name == "plain_http":
             monkeypatch.setattr(
                 "topicring.server.http.parameters._is_from_local_host", lambda _: False
@@ -62,9 +76,9 @@ def get_message(request, server, monkeypatch, foreign_token):
             "wrong_issuer": ("DELETE", f"/v1/descriptors/{ABSENT_ID}", None, foreign_token),
             "unknown_parameter": ("GET", "/v1/descriptors?absent=true"),
         }.get(name) or ("POST", "/v1/descriptors/ids", {"descriptors": [INVALID_ROWS[name]]})
-        return server.send_request(*arguments).body["error"]["message"]
+        return server.send_request(*arguments).body["error"]
 
-    return request_message
+    return lambda name: ErrorDetail(**request_error(name))
 
 
 def send_incomplete_body(server):
@@ -76,35 +90,42 @@ def send_incomplete_body(server):
             return json.loads(response.read().partition(b"\r\n\r\n")[2])
 
 
-def expect_read_error(message, expected_type):
+def expect_read_error(detail, expected_type):
+    response = HttpResponse(404, msgspec.json.encode(ErrorResponse(detail)))
     with pytest.raises(expected_type):
-        ScriptedShell(create_forwarded_error(errors.NotFoundError, message)).read_resource()
+        ScriptedShell(response).read_resource()
 
 
-def test_unknown_path_is_told_from_an_absent_descriptor(get_message):
-    expect_read_error(get_message("unknown_path"), errors.InvalidRequestError)
-    expect_read_error(get_message("absent_descriptor"), errors.NotFoundError)
+def test_unknown_path_is_told_from_an_absent_descriptor(get_detail):
+    expect_read_error(get_detail("unknown_path"), errors.InvalidRequestError)
+    expect_read_error(get_detail("absent_descriptor"), errors.NotFoundError)
 
 
-@pytest.mark.parametrize("name", ["incomplete_body", "plain_http"])
-def test_refusal_of_one_copy_is_recognized(get_message, name):
-    message = get_message(name)
-    assert is_state_dependent(errors.TopicringError(message))
-    assert not error_texts.INVALID_ROW_PATTERN.match(message)
+def test_reason_decides_whatever_the_text():
+    detail = ErrorDetail("not_found", RELEASED_MESSAGES["unknown_path"], "absent_descriptor")
+    expect_read_error(detail, errors.NotFoundError)
 
 
-@pytest.mark.parametrize("name", INVALID_ROWS)
-def test_invalid_row_is_recognized(get_message, name):
-    message = get_message(name)
-    assert error_texts.INVALID_ROW_PATTERN.match(message)
-    assert not is_state_dependent(errors.InvalidRequestError(message))
+@pytest.mark.parametrize("name", RELEASED_MESSAGES)
+def test_reason_agrees_with_the_text_that_older_clients_match(get_detail, name, request):
+    detail = get_detail(name)
+    assert decode_error(detail).reason == error_texts.infer_reason(detail.message) == REASONS[name]
+    if request.node.callspec.params["get_detail"] == "current":
+        assert detail.reason == REASONS[name]
+    is_state_dependent_refusal = name in ("incomplete_body", "plain_http")
+    assert is_state_dependent(decode_error(detail)) == is_state_dependent_refusal
 
 
-def test_refusal_of_a_token_names_the_exchange(get_message, server, foreign_token):
-    error = errors.UnauthenticatedError(get_message("wrong_issuer"))
+def test_quoted_input_does_not_give_a_reason():
+    message = f"source must be a string, got [{RELEASED_MESSAGES['incomplete_body']!r}]"
+    assert decode_error(ErrorDetail("invalid_request", message)).reason is None
+
+
+def test_refusal_of_a_token_names_the_exchange(get_detail, server, foreign_token):
+    error = decode_error(get_detail("wrong_issuer"))
     assert not may_have_accepted_token(foreign_token, error, 0.0)
     assert may_have_accepted_token(server.token, error, 0.0)
 
 
-def test_unknown_parameter_is_named(get_message):
-    assert f"{error_texts.UNKNOWN_PARAMETER}'absent'" in get_message("unknown_parameter")
+def test_unknown_parameter_is_named(get_detail):
+    assert f"{error_texts.UNKNOWN_PARAMETER}'absent'" in get_detail("unknown_parameter").message

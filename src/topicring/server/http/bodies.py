@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from topicring.model import error_texts
-from topicring.model.errors import InvalidRequestError, OverloadedError, TooLargeError
+from topicring.model.errors import ErrorReason, InvalidRequestError, OverloadedError, TooLargeError
 from topicring.runtime.environment import Runtime
 from topicring.server.http.connections import Connection
 from topicring.server.http.parsing import Request
@@ -108,7 +108,8 @@ async def receive_body(
                 raise OverloadedError("this peer lacks the memory for the body") from None
             request.is_keep_alive = False
             raise InvalidRequestError(
-                f"{error_texts.INCOMPLETE_BODY}{byte_count} bytes: {str(error) or 'it stalled'}"
+                f"{error_texts.INCOMPLETE_BODY}{byte_count} bytes: {str(error) or 'it stalled'}",
+                reason=ErrorReason.INCOMPLETE_BODY,
             ) from None
     if mapping is None:
         return body

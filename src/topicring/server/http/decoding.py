@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 from topicring.model.api import MAX_BATCH_SIZE, MAX_ITEM_BYTES
-from topicring.model.errors import InvalidRequestError, TooLargeError
+from topicring.model.errors import ErrorReason, InvalidRequestError, TooLargeError
 from topicring.model.json_text import check_unique_keys, parse_number
 from topicring.server.http.bodies import Body
 
@@ -35,7 +35,9 @@ def decode_body(decoder: msgspec.json.Decoder[T], body: Body, first_index: int =
         request = decoder.decode(body)
         check_unique_keys(str(body, "utf-8"))
     except _DECODE_ERRORS as error:
-        raise InvalidRequestError(_describe_failure(error, body, first_index)) from None
+        message = _describe_failure(error, body, first_index)  # Starts with the field's path.
+        reason = ErrorReason.INVALID_ITEM if message.startswith("descriptors[") else None
+        raise InvalidRequestError(message, reason=reason) from None
     return request
 
 
@@ -86,7 +88,10 @@ class BatchDecoder(Generic[T]):
 
     def _check_item_size(self, byte_count: int, index: int) -> None:
         if byte_count > MAX_ITEM_BYTES:
-            raise TooLargeError(f"{self._field}[{index}] must be at most {MAX_ITEM_BYTES} bytes")
+            raise TooLargeError(
+                f"{self._field}[{index}] must be at most {MAX_ITEM_BYTES} bytes",
+                reason=ErrorReason.INVALID_ITEM,
+            )
 
     def _decode_slice(self, text: bytes | bytearray, first_index: int, min_item_count: int) -> T:
         if first_index:

@@ -6,7 +6,12 @@ from collections.abc import Mapping
 
 from topicring.model import error_texts
 from topicring.model.api import MAX_PAGE_SIZE, MAX_TIMEOUT
-from topicring.model.errors import ForbiddenError, InvalidRequestError, UnauthenticatedError
+from topicring.model.errors import (
+    ErrorReason,
+    ForbiddenError,
+    InvalidRequestError,
+    UnauthenticatedError,
+)
 from topicring.server.http.connections import Connection
 from topicring.server.http.parsing import Request
 
@@ -62,7 +67,8 @@ def get_bearer_token(connection: Connection, request: Request, is_encrypted: boo
         raise ForbiddenError(
             f"a token is {error_texts.PLAIN_HTTP} from another host "
             f"({connection.remote_address}); use HTTPS, or have the peer's operator declare a "
-            "TLS proxy"
+            "TLS proxy",
+            reason=ErrorReason.PLAIN_HTTP,
         )
     return token.strip()
 

@@ -11,7 +11,7 @@ from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START
 from topicring.model import api, error_texts
 from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
-from topicring.model.errors import InvalidRequestError, NotFoundError
+from topicring.model.errors import ErrorReason, InvalidRequestError, NotFoundError
 from topicring.model.manifest import Manifest
 from topicring.model.ring import GroupId
 from topicring.server.http.bodies import Body
@@ -175,5 +175,7 @@ class ReadHandlers:
     async def _fetch_row(self, key: bytes, timeout: float) -> DescriptorBatch:
         row = await self._coordinator.get_descriptor(key, timeout)
         if not len(row):
-            raise NotFoundError(f"{error_texts.ABSENT_DESCRIPTOR}{key.hex()}")
+            raise NotFoundError(
+                f"{error_texts.ABSENT_DESCRIPTOR}{key.hex()}", reason=ErrorReason.ABSENT_DESCRIPTOR
+            )
         return row

@@ -73,7 +73,8 @@ def build_error_response(error: TopicringError) -> Response:
 
 def describe_error(error: TopicringError) -> ErrorDetail:
     # A message may quote input that holds lone surrogates, which UTF-8 cannot encode.
-    return ErrorDetail(error.code, str(error).encode(errors="backslashreplace").decode())
+    message = str(error).encode(errors="backslashreplace").decode()
+    return ErrorDetail(error.code, message, error.reason)
 
 
 def encode_query_response(

@@ -12,6 +12,7 @@ from topicring.model.api import (
     DEFAULT_WRITE_TIMEOUT,
 )
 from topicring.model.errors import (
+    ErrorReason,
     InvalidRequestError,
     NotFoundError,
     OutcomeUnknownError,
@@ -285,7 +286,7 @@ class HttpServer:
     def _refuse_route(self, request: Request, allowed_methods: str) -> Response:
         if not allowed_methods:
             message = f"{error_texts.UNKNOWN_PATH}{request.path[:200]!r}; see /openapi.json"
-            return self._report_error(NotFoundError(message))
+            return self._report_error(NotFoundError(message, reason=ErrorReason.UNKNOWN_PATH))
         message = f"method must be one of {allowed_methods}, got {request.method}"
         response = self._report_error(InvalidRequestError(message))
         return Response(response.body, 405, (*response.headers, ("Allow", allowed_methods)))
