@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from topicring.curve.fanout import compute_mean_fanouts, estimate_radii, find_equal_boundaries
 from topicring.curve.fitting import MIN_SPLIT_ROWS, fit_tree
+from topicring.curve.rotation import fit_rotation
 from topicring.curve.tiles import Tiles
 from topicring.model.errors import InvalidRequestError
 from topicring.model.grid import build_grid
@@ -60,7 +61,7 @@ def fit_manifest(
             fitted_fanout=range_count,
             default_fanout=range_count,
         )
-        return replace(manifest, fit=fit)
+        return replace(manifest, rotation=fit_rotation(vectors), fit=fit)
     held_out_count = min(_MAX_HELD_OUT_ROWS, int(_HELD_OUT_SHARE * len(vectors)))
     queries, rows = np.split(np.random.default_rng(0).permutation(vectors), [held_out_count])
     tile_count = range_count

@@ -4,10 +4,22 @@ import functools
 
 from topicring.curve.grid import Grid
 from topicring.curve.planes import PlaneTree
+from topicring.curve.rotation import Rotation, decode_rotation
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
 
 _decode_tree = functools.lru_cache(maxsize=4)(PlaneTree.decode)
+_decode_rotation = functools.lru_cache(maxsize=4)(decode_rotation)
+
+
+def get_rotation(manifest: Manifest) -> Rotation | None:
+    """Return the rotation of a wide exchange that was fitted to a sample."""
+    if not manifest.rotation:
+        return None
+    try:
+        return _decode_rotation(manifest.rotation, manifest.dimensions)
+    except ValueError as error:
+        raise InvalidRequestError(f"the manifest has an invalid rotation: {error}") from error
 
 
 def build_grid(manifest: Manifest) -> Grid:

@@ -57,6 +57,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     axis_labels: tuple[str, ...] | None = None
     # An encoded PlaneTree. While unset, the field is absent from the encoding and the digest.
     planes: bytes | msgspec.UnsetType = msgspec.UNSET
+    rotation: bytes | msgspec.UnsetType = msgspec.UNSET  # Of a wide exchange that had a sample.
     # Unset without a sample, and in an exchange of release 0.3. It never affects a key.
     fit: Fit | msgspec.UnsetType = msgspec.UNSET
     # Whether a registration must declare `topic_space`. Never False, which would change the digest.
