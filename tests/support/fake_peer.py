@@ -17,7 +17,7 @@ from topicring.coordinator.deletions import DeletionCheck
 from topicring.coordinator.search import QueryAnswer
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, KEY_SPACE_END, Interval
 from topicring.gossip.range_map import RangeMap
-from topicring.model.batch import DescriptorBatch, build_batch
+from topicring.model.batch import DescriptorBatch, build_batch, compute_payload_digests
 from topicring.model.errors import UnavailableError
 from topicring.model.keys import split_keys
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
@@ -45,6 +45,8 @@ class FakeCoordinator:
         self.row_errors = []  # One is consumed for each written row; None lets the row through.
         self.durability_error = None  # Raised by a listing that needs 3 disks.
         self.request_ids = []
+        self.has_older_peer = False  # Of release 0.5.0, so that no digests are listed.
+        self.fetched_keys = []
         self.cancelled = []
         self.charges = []
         self.charge_error = None
@@ -133,6 +135,23 @@ class FakeCoordinator:
         )
         page = DescriptorBatch.concatenate(map(self.rows.get, keys[:limit]), self.dimensions)
         return page, keys[limit] if len(keys) > limit else None
+
+    async def list_digests(self, start, limit, publisher, timeout, needs_copies):
+        if self.has_older_peer:
+            return None, None
+        rows, end = await self.list_descriptors(
+            start, limit, publisher, None, timeout, needs_copies
+        )
+        return DescriptorBatch.from_digests(rows.key_data, compute_payload_digests(rows)), end
+
+    async def get_descriptors(self, keys, timeout, needs_copies):
+        self._record_call(timeout)
+        if needs_copies and self.durability_error:
+            raise self.durability_error
+        keys, omitted_keys = keys[:100], keys[100:]  # A short page, as with large rows.
+        self.fetched_keys += keys
+        rows = (self.rows[key] for key in keys if key in self.rows)
+        return DescriptorBatch.concatenate(rows, self.dimensions), min(omitted_keys, default=None)
 
     async def count_descriptors(self, publisher, timeout):
         names = (json.loads(get_payload(row, 0))["publisher"] for row in self.rows.values())

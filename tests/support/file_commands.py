@@ -8,8 +8,7 @@ from topicring.files import exporting, listing
 
 
 @pytest.fixture
-def run_command(server, tmp_path_factory, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+def run_command(server, monkeypatch):
     monkeypatch.setattr(exporting, "_format_current_time", lambda: "2030-01-01T00:00:00Z")
     monkeypatch.setattr(listing, "_MAX_DELAY", 0)
     runner = CliRunner(env={"TOPICRING_URL": server.url, "TOPICRING_TOKEN": server.token})

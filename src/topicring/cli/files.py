@@ -24,6 +24,7 @@ from topicring.cli.options import add_client_options, read_claims
 from topicring.cli.progress import show_progress
 from topicring.cli.terminal import check_standard_stream, escape_text, print_json, print_line
 from topicring.client.sync_client import Client
+from topicring.files.difference import Change
 from topicring.files.formats import (
     GZIP_SUFFIXES,
     FileFormat,
@@ -36,7 +37,7 @@ from topicring.files.limits import WriteLimits
 from topicring.files.numbers import SEPARATOR_NAMES
 from topicring.files.publishers import PublisherResolver
 from topicring.files.reader import DescriptorReader
-from topicring.files.syncing import Change, SyncOptions, SyncPlan, plan_sync
+from topicring.files.syncing import SyncOptions, SyncPlan, plan_sync
 from topicring.files.text_vectors import TextVectors
 from topicring.model.encoder import require_encoder
 from topicring.model.topic_space import check_topic_space
@@ -257,7 +258,7 @@ def run_sync(
     """Make the publisher's descriptors equal to a file.
 
     FILE is read as by `import`. Descriptors that are not in it are deleted, but only after every
-    row was validated and every registration was acknowledged.
+    row was validated, and their sources' new descriptors were acknowledged.
 
     \b
     Examples:
@@ -276,7 +277,7 @@ def execute_plan(
     dry_run: bool,
     as_json: bool,
 ) -> int:
-    """Apply the plan, or only check it, and print its summary. Return `count_unproven_rows`."""
+    """Apply the plan, or only check it, and print its summary. Return `unproven_count`."""
     with contextlib.ExitStack() as stack:
         with show_progress() as on_progress:
             plan = stack.enter_context(create_plan(on_progress))
@@ -285,7 +286,7 @@ def execute_plan(
         _describe_plan(reader, plan, dry_run, as_json).print_entries(as_json)
         if dry_run:
             plan.check_limits()
-        return plan.count_unproven_rows()
+        return plan.unproven_count
 
 
 class _Report:
@@ -360,14 +361,14 @@ def _describe_plan(
         report.lines += itertools.chain(*(_list_sources(plan, name) for name in _CHANGES))
     sources: dict[str, int] = {name: plan.count_sources(name) for name in _CHANGES}
     sources["unchanged"] = plan.unchanged_count
-    descriptors = {"registered": len(plan.registrations), "deleted": len(plan.deletions)}
+    descriptors = {"registered": plan.registration_count, "deleted": plan.deletion_count}
     for subject, counts in (("Sources", sources), ("Descriptors", descriptors)):
         report.fields |= counts
         report.lines.append(f"{subject}: {_format_counts(counts)}.")
     if plan.publisher is None:
         report.fields["publishers"] = changes = plan.count_publisher_changes()
         report.lines += [f"  {name}: {_format_counts(each)}." for name, each in changes.items()]
-    if count := len(plan.uncovered):
+    if count := plan.uncovered_count:
         reason = plan.coverage.defect or "they are outside its selection or its proof"
         line = f"Descriptors kept although the export lacks them, because {reason}: {count:,}."
         report.add_entry("uncovered", count, line)

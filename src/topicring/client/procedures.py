@@ -1,5 +1,6 @@
 """The single-request operations of the API, as procedures that both clients run."""
 
+import bisect
 from collections.abc import Iterable, Iterator
 from typing import TypeVar
 from urllib.parse import urlencode
@@ -104,6 +105,38 @@ def get_page(
     query = urlencode({name: value for name, value in parameters.items() if value is not None})
     call = RequestAttempts(session, timeout, is_bulk=True)
     return (yield from call.send_request("GET", f"/v1/descriptors?{query}", None, EncodedPage))
+
+
+class _EncodedLookup(msgspec.Struct):
+    descriptors: list[msgspec.Raw]
+    next_id: str | None
+
+
+def get_lookup_page(
+    session: Session, ids: list[str], first_id: str, is_durable: bool, timeout: float | None
+) -> Procedure[EncodedPage]:
+    """Get a page of the ascending `ids`, from `first_id` on. Its cursor is the next `first_id`."""
+    start = bisect.bisect_left(ids, first_id)
+    stop = start + api.MAX_LOOKUP_SIZE
+    body = encode_body(api.LookupRequest(ids[start:stop], is_durable))
+    call = RequestAttempts(session, timeout, is_bulk=True)
+    page = yield from call.send_request("POST", "/v1/descriptors/get", body, _EncodedLookup)
+    return EncodedPage(page.descriptors, page.next_id or (ids[stop] if stop < len(ids) else None))
+
+
+def get_digest_page(
+    session: Session,
+    cursor: str | None,
+    publisher: str | None,
+    is_durable: bool,
+    timeout: float | None,
+) -> Procedure[api.DigestPage]:
+    if publisher is not None:
+        validate_publisher(publisher)
+    parameters = {"cursor": cursor, "publisher": publisher, "durable": str(is_durable).lower()}
+    query = urlencode({name: value for name, value in parameters.items() if value is not None})
+    call = RequestAttempts(session, timeout, is_bulk=True)
+    return (yield from call.send_request("GET", f"/v1/digests?{query}", None, api.DigestPage))
 
 
 def is_readable_data_durable(ring: api.Ring) -> bool:

@@ -239,20 +239,29 @@ def _list_ids(session: Session, parent: RequestAttempts, source: str) -> Procedu
     return ids
 
 
+def compute_row_ids(
+    session: Session, rows: Sequence[api.RegisterRequest], get_timeout: Callable[[], float | None]
+) -> Procedure[list[str]]:
+    """Return the ids that a registration would give `rows`."""
+
+    def post_rows(part: Sequence[api.RegisterRequest]) -> Procedure[list[str]]:
+        call = RequestAttempts(session, get_timeout(), is_write=True)
+        body = encode_body(api.BatchRegisterRequest(list(part)))
+        reply = yield from call.send_request("POST", "/v1/descriptors/ids", body, api.BatchResponse)
+        return [result.id for result in reply.results]
+
+    return _post_in_parts(post_rows, rows)
+
+
 def _compute_ids(
     session: Session, parent: RequestAttempts, writes: list[UnknownWrite]
 ) -> Procedure[None]:
     """Replace the `rows` of each write by their `ids`."""
 
-    def post_rows(rows: Sequence[api.RegisterRequest]) -> Procedure[list[str]]:
-        call = RequestAttempts(session, parent.get_remaining_time(), is_write=True)
-        body = encode_body(api.BatchRegisterRequest(list(rows)))
-        reply = yield from call.send_request("POST", "/v1/descriptors/ids", body, api.BatchResponse)
-        return [result.id for result in reply.results]
-
     owned_rows = [(write, row) for write in writes for row in write.rows]
     try:
-        ids = yield from _post_in_parts(post_rows, [row for _, row in owned_rows])
+        rows = [row for _, row in owned_rows]
+        ids = yield from compute_row_ids(session, rows, parent.get_remaining_time)
     except (InvalidRequestError, TooLargeError) as error:
         # A stalled upload has the same code, but proves nothing.
         if error.reason not in (ErrorReason.INVALID_ITEM, ErrorReason.INVALID_PUBLISHER):

@@ -20,11 +20,12 @@ from topicring.client.base import (
     get_result_type,
 )
 from topicring.client.effects import BlockingJob, HttpRequest, Procedure, Reply
-from topicring.client.encoding import Metadata, Vector
+from topicring.client.encoding import Metadata, Vector, convert_descriptor
 from topicring.client.sync_transport import SyncTransport
 from topicring.client.text_registration import register_text
 from topicring.client.threads import run_concurrently
 from topicring.model import api
+from topicring.model.descriptor import parse_id
 from topicring.model.encoder import validate_text
 from topicring.model.errors import InvalidRequestError
 
@@ -259,6 +260,46 @@ class Client(BaseClient):
         return lambda cursor: procedures.get_page(
             self._session, cursor, page_size, publisher, source, timeout, durable, key_range
         )
+
+    @_wrap_listing
+    def get_many(
+        self, ids: Iterable[str], *, durable: bool = False, timeout: float | None = None
+    ) -> PageFetcher:
+        """Iterate over those of the descriptors that exist, in id order, one page at a time."""
+        ascending = sorted({parse_id(descriptor_id).hex() for descriptor_id in ids})
+        return lambda cursor: procedures.get_lookup_page(
+            self._session, ascending, cursor or "", durable, timeout
+        )
+
+    @_wrap_procedure
+    def list_digests(
+        self,
+        cursor: str | None = None,
+        *,
+        publisher: str | None = None,
+        durable: bool = False,
+        timeout: float | None = None,
+    ) -> Procedure[api.DigestPage]:
+        """Return one page of ids, each with a digest of the publisher, source and metadata."""
+        return procedures.get_digest_page(self._session, cursor, publisher, durable, timeout)
+
+    @_wrap_procedure
+    def compute_ids(
+        self,
+        vectors: Iterable[Vector],
+        sources: Iterable[str],
+        *,
+        publishers: Iterable[str] | None = None,
+        timeout: float | None = None,
+    ) -> Procedure[list[str]]:
+        """Return the ids that `register_many` would give these rows. Write nothing."""
+        sources = list(sources)
+        names = [None] * len(sources) if publishers is None else publishers
+        rows = [
+            convert_descriptor(vector, source, None, name)
+            for vector, source, name in zip(vectors, sources, names, strict=True)
+        ]
+        return settlement.compute_row_ids(self._session, rows, lambda: timeout)
 
     @_wrap_procedure
     def count_descriptors(

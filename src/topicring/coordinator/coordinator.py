@@ -33,7 +33,8 @@ from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.query import ClientQuery
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
-from topicring.protocol.replica_messages import ScanRequest
+from topicring.model.versions import PROTOCOL_VERSION_6
+from topicring.protocol.replica_messages import NarrowScanRequest, ScanRequest
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
 
@@ -171,6 +172,29 @@ class Coordinator:
             timeout,
             needs_copies=needs_copies,
         )
+        return await run_scan(self._context, request)
+
+    async def list_digests(
+        self, start: bytes, limit: int, publisher: str | None, timeout: float, needs_copies: bool
+    ) -> tuple[DescriptorBatch | None, bytes | None]:
+        """Like `list_descriptors`, with `DescriptorBatch.from_digests` for a page.
+
+        The page is None while a range has a peer of protocol version 5.
+        """
+        routes = self._context.range_map.routes
+        if any(route.record.protocol_version < PROTOCOL_VERSION_6 for route in routes):
+            return None, None
+        request = NarrowScanRequest(Interval(start, KEY_SPACE_END), limit, publisher, None, timeout)
+        request.needs_copies, request.returns_digests = needs_copies, True
+        return await run_scan(self._context, request)
+
+    async def get_descriptors(
+        self, keys: Sequence[bytes], timeout: float, needs_copies: bool
+    ) -> tuple[DescriptorBatch, bytes | None]:
+        """Return a page of the rows with the ascending `keys`, and the first key that it omits."""
+        interval = Interval(keys[0], increment_key(keys[-1]))
+        request = NarrowScanRequest(interval, len(keys), None, None, timeout)
+        request.needs_copies, request.keys = needs_copies, b"".join(keys)
         return await run_scan(self._context, request)
 
     async def count_descriptors(self, publisher: str | None, timeout: float) -> Counter[str]:

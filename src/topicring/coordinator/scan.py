@@ -6,12 +6,20 @@ import msgspec
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.fanout import Fanout
-from topicring.curve.interval import Interval
+from topicring.curve.interval import KEY_BYTES, Interval
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import UnavailableError
-from topicring.model.keys import split_keys
+from topicring.model.keys import decode_keys, search_keys, split_keys
 from topicring.model.ring import RangeRecord
-from topicring.protocol.replica_messages import SCAN, LogPosition, ScanReply, ScanRequest
+from topicring.model.versions import PROTOCOL_VERSION_6
+from topicring.protocol.replica_messages import (
+    NARROW_SCAN,
+    SCAN,
+    LogPosition,
+    NarrowScanRequest,
+    ScanReply,
+    ScanRequest,
+)
 
 MAX_PAGE_BYTES = 2 << 20  # The event loop copies a page several times.
 
@@ -32,16 +40,20 @@ async def run_scan(
     for batch, position in zip(plan.batches, plan.positions, strict=True):
         if positions is not None and position is not None:
             positions.update(dict.fromkeys(split_keys(batch.key_data), position))
-    rows = DescriptorBatch.concatenate(plan.batches, context.manifest.dimensions)
+    rows = DescriptorBatch.concatenate(plan.batches, plan.dimensions)
     return rows, None if plan.cursor == request.interval.end else plan.cursor
 
 
 class ScanPlan:
     """The `ReadPlan` of a page. `batches` holds every match below `cursor`."""
 
-    method = SCAN
-
     def __init__(self, context: CoordinatorContext, request: ScanRequest) -> None:
+        narrowing = request if isinstance(request, NarrowScanRequest) else None
+        self.method = NARROW_SCAN if narrowing else SCAN
+        self.dimensions = (
+            0 if narrowing and narrowing.returns_digests else context.manifest.dimensions
+        )
+        self._keys = narrowing.keys if narrowing else None
         self.batches: list[DescriptorBatch] = []
         self.positions: list[LogPosition | None] = []
         self.cursor = request.interval.start
@@ -64,19 +76,29 @@ class ScanPlan:
         return unasked
 
     def build_request(self, interval: Interval, record: RangeRecord, timeout: float) -> ScanRequest:
+        if self.method is NARROW_SCAN and record.protocol_version < PROTOCOL_VERSION_6:
+            raise UnavailableError(f"range {interval} has a peer of protocol version 5")
         limit = self._request.limit - self._row_count
-        return msgspec.structs.replace(
+        request = msgspec.structs.replace(
             self._request, interval=interval, limit=limit, timeout=timeout
         )
+        if isinstance(request, NarrowScanRequest) and (keys := self._keys):
+            request.keys = keys[
+                _find_offset(keys, interval.start) : _find_offset(keys, interval.end)
+            ]
+        return request
 
     def accept_reply(self, interval: Interval, reply: ScanReply) -> None:
         answered = Interval(interval.start, reply.end)
         if not interval.covers(answered):
             raise ValueError(f"the reply for {answered} exceeds the requested {interval}")
-        rows = DescriptorBatch.decode(reply.rows, self._context.manifest.dimensions)
+        rows = DescriptorBatch.decode(reply.rows, self.dimensions)
         self.batches.append(rows)
         self.positions.append(reply.position)
         self.cursor = reply.end
+        if keys := self._keys:  # Skips the ranges that have none of them.
+            offset = _find_offset(keys, reply.end)
+            self.cursor = keys[offset : offset + KEY_BYTES] or self._request.interval.end
         self._row_count += len(rows)
         self._byte_count += rows.byte_count
         self._is_complete = (
@@ -85,3 +107,8 @@ class ScanPlan:
             or self._byte_count >= MAX_PAGE_BYTES
             or self._context.runtime.get_time() >= self._page_end_time
         )
+
+
+def _find_offset(keys: bytes, boundary: bytes) -> int:
+    """Return the byte count of the ascending, concatenated `keys` that are below `boundary`."""
+    return KEY_BYTES * search_keys(decode_keys(keys), boundary)

@@ -6,7 +6,6 @@ from collections.abc import Collection, Iterator, Sequence
 from typing import Any
 
 import msgspec
-import numpy as np
 
 from topicring.client.errors import PartialResultError
 from topicring.client.procedures import is_readable_data_durable
@@ -18,7 +17,7 @@ from topicring.files.limits import NO_LIMITS, WriteLimits
 from topicring.files.published import BackgroundListing
 from topicring.files.reader import DescriptorReader
 from topicring.files.rows import NO_MATCH, Indices, Row, RowTable, unpack_vector
-from topicring.files.writing import register_rows
+from topicring.files.writing import RowWriter
 from topicring.model import api
 from topicring.model.errors import OverloadedError, UnavailableError
 
@@ -67,16 +66,11 @@ def import_file(
         free_quota = None
         if comparison.published_count is not None:
             free_quota = limits.check_quota(comparison.published_count, len(added), len(replaced))
-        return register_rows(
-            client,
-            rows.read_rows(np.concatenate([replaced, added])),
-            limits,
-            on_progress,
-            replacement_count=len(replaced),
-            new_count=len(added),
-            free_quota=free_quota,
-            is_restore=reader.publishers.is_restore,
-        )
+        writer = RowWriter(client, limits, on_progress, len(replaced) + len(added), 0, free_quota)
+        writer.names_publishers = reader.publishers.is_restore
+        writer.register_rows(rows.read_rows(replaced), len(replaced), is_replacement=True)
+        writer.register_rows(rows.read_rows(added), len(added))
+        return writer.changed_id_count
 
 
 class _Comparison:
@@ -133,8 +127,8 @@ class _Comparison:
         matches = published.find_identical_rows(self._rows, indices)
         is_new = matches == NO_MATCH
         is_changed = ~is_new
-        old_hashes = published.hashes["metadata"][matches[~is_new]]
-        is_changed[~is_new] = self._rows.hashes["metadata"][indices[~is_new]] != old_hashes
+        old_hashes = published.entries["digest"][matches[~is_new]]
+        is_changed[~is_new] = self._rows.entries["digest"][indices[~is_new]] != old_hashes
         changed_rows = self._rows.read_rows(indices[is_changed])
         for row, match in zip(changed_rows, matches[is_changed], strict=True):
             new = msgspec.json.decode(row.metadata)

@@ -24,8 +24,8 @@ def find_similar_rows(
     increases a distance, so sorting by one leaves few candidates even if a source has many vectors.
     """
     matches = np.full(len(other_indices), NO_MATCH)
-    sources = table.hashes["source"][indices]
-    other_sources = other.hashes["source"][other_indices]
+    sources = table.entries["source"][indices]
+    other_sources = other.entries["source"][other_indices]
     common_sources = np.intersect1d(sources, other_sources)
     if not len(common_sources):
         return matches

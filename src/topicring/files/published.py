@@ -1,18 +1,14 @@
 """The published descriptors, listed into a table while the caller validates its file."""
 
 import itertools
-import struct
 import sys
 import threading
 from concurrent.futures import Future, wait
 from typing import Self
 
-import msgspec
-
 from topicring.client.sync_client import Client
 from topicring.files.formats import ProgressCallback
-from topicring.files.rows import Row, RowTable
-from topicring.model import api
+from topicring.files.rows import RowTable, convert_published_row
 
 _BATCH_ROW_COUNT = 500
 _PROGRESS_INTERVAL = 0.1
@@ -64,15 +60,10 @@ class BackgroundListing:
             descriptors = client.list_descriptors(publisher=self.publisher, durable=self.is_durable)
             while batch := list(itertools.islice(descriptors, _BATCH_ROW_COUNT)):
                 self.field_names.update(*[item.metadata for item in batch])
-                rows = list(map(_convert_descriptor, batch))
+                rows = list(map(convert_published_row, batch))
                 with self._close_lock:
                     self._table.append_rows(rows)
         except Exception as error:
             self._completion.set_exception(error)
         else:
             self._completion.set_result(None)
-
-
-def _convert_descriptor(item: api.Descriptor) -> Row:
-    vector = struct.pack(f"{len(item.vector)}f", *item.vector)
-    return Row(0, item.id, item.publisher, item.source, vector, msgspec.json.encode(item.metadata))

@@ -8,9 +8,9 @@ from collections.abc import Iterator
 from topicring.client.sync_client import Client
 from topicring.files.coverage import Coverage
 from topicring.files.formats import InvalidFileError, ProgressCallback, ignore_progress
-from topicring.files.published import BackgroundListing
+from topicring.files.matching import RowMatcher
 from topicring.files.reader import DescriptorReader
-from topicring.files.rows import Row, RowTable
+from topicring.files.rows import Row
 from topicring.files.syncing import SyncOptions, SyncPlan
 from topicring.model.descriptor import validate_publisher
 from topicring.model.errors import ForbiddenError, InvalidRequestError
@@ -31,7 +31,7 @@ def plan_restore(
     batches = reader.read_batches(on_progress)
     first_batch = next(batches, [])
     selected_publisher = _select_publisher(reader, publisher)
-    with RowTable() as rows, BackgroundListing(client, selected_publisher) as listing:
+    with contextlib.closing(RowMatcher()) as rows:
         for batch in itertools.chain([first_batch], batches):
             rows.append_rows(_select_rows(batch, selected_publisher, publisher is not None))
         if reader.edited_row_number:
@@ -41,17 +41,22 @@ def plan_restore(
                 "export, or publish this file with `sync` or `import`"
             )
         reader.declare_topic_space(client)
-        published = listing.wait_for_table(on_progress)
-        if publisher is not None and not len(rows) and not len(published) and reader.row_count:
-            raise InvalidRequestError(
-                f"neither the export nor the index has a descriptor of --publisher {publisher!r}"
-            )
         if selected_publisher != reader.publishers.token_publisher:  # The quota is the token's.
             limits = dataclasses.replace(options.limits, quota=0)
             options = dataclasses.replace(options, limits=limits)
         options = dataclasses.replace(options, has_exact_vectors=True, field_remedy=_FIELD_REMEDY)
         coverage = Coverage(reader.records.export_records, defect=_find_defect(reader, rows))
-        yield SyncPlan(rows, published, selected_publisher, coverage, reader, options)
+        plan = SyncPlan(rows, selected_publisher, coverage, reader, options)
+        plan.compare_rows(client, on_progress)
+        if (
+            publisher is not None
+            and reader.row_count
+            and not (rows.row_count or rows.published_count)
+        ):
+            raise InvalidRequestError(
+                f"neither the export nor the index has a descriptor of --publisher {publisher!r}"
+            )
+        yield plan
 
 
 def _select_publisher(reader: DescriptorReader, requested: str | None) -> str | None:
@@ -92,7 +97,7 @@ def _select_rows(batch: list[Row], publisher: str | None, is_requested: bool) ->
     return [row for row in batch if publisher in (None, row.publisher)]
 
 
-def _find_defect(reader: DescriptorReader, rows: RowTable) -> str | None:
+def _find_defect(reader: DescriptorReader, rows: RowMatcher) -> str | None:
     """Return why the file proves the absence of no descriptor, or None."""
     records = reader.records.export_records
     if not records:
@@ -100,7 +105,6 @@ def _find_defect(reader: DescriptorReader, rows: RowTable) -> str | None:
     if any(record.exchange_id != reader.exchange_id for record in records):
         return "it is from another exchange"
     is_edited = any(record.row_count != reader.row_count for record in records)
-    has_duplicates = len(rows.find_distinct_rows()) < len(rows)
-    if is_edited or has_duplicates or reader.records.is_completeness_unverified:
+    if is_edited or reader.records.is_completeness_unverified or rows.has_repeated_rows():
         return "it was truncated, edited or saved again after the export"
     return None

@@ -1,8 +1,6 @@
-"""Validated rows, and a table that keeps them on disk and compares them by their hashes."""
+"""Validated rows, a temporary file that holds them, and a table that compares them by hashes."""
 
-import itertools
-import os
-import tempfile
+import struct
 from array import array
 from collections.abc import Iterator, Sequence
 from typing import Self
@@ -10,26 +8,29 @@ from typing import Self
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_64_digest
+from xxhash import xxh3_64_intdigest
 
 from topicring.files.formats import InvalidFileError
 from topicring.files.metadata import is_same_json
-from topicring.model.errors import TopicringError
+from topicring.files.spilling import Entries, ScratchFile
+from topicring.model import api
+from topicring.model.descriptor import compute_digests, encode_payload
 from topicring.model.vectors import Vectors
 
 Indices = NDArray[np.intp]
+Locations = NDArray[np.uint64]  # Each is the offset of a row in its file, and then its length.
 NO_MATCH = -1
 
-# The identity is the hash of the publisher and the source, followed by that of the vector. These
-# determine the id, so comparing descriptors needs no Hilbert encoding.
-_HASHES = np.dtype(
-    {
-        "names": ["identity", "source", "metadata"],
-        "formats": ["S16", "u8", "u8"],
-        "offsets": [0, 0, 16],
-    }
+ROW_ENTRY = np.dtype(
+    [
+        ("identity", "S16"),  # The end of the id, which needs no grid.
+        ("source", "u8"),  # A hash of the publisher and the source.
+        ("digest", "u8"),  # Of the payload, as the peers list it.
+        ("location", "u8"),
+    ]
 )
-_INDEX_CHUNK_COUNT = 10_000
+_LENGTH_BITS = 20
+_CHUNK_ROW_COUNT = 10_000
 
 
 class Row(msgspec.Struct, array_like=True, gc=False):
@@ -50,16 +51,55 @@ def unpack_vector(vector: bytes) -> Sequence[float]:
     return array("f", vector)
 
 
-class RowTable:
-    """Rows in a temporary file, with 32 bytes of memory for each. Append all, then read."""
+def convert_published_row(item: api.Descriptor) -> Row:
+    vector = struct.pack(f"{len(item.vector)}f", *item.vector)
+    return Row(0, item.id, item.publisher, item.source, vector, msgspec.json.encode(item.metadata))
 
-    def __init__(self) -> None:
-        # Unbuffered, so that a full disk fails in `append_rows` and not in a later flush.
-        self._file = tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
-        self._offsets = array("Q", [0])
-        self._hashes = bytearray()
-        self._encoder = msgspec.msgpack.Encoder()
-        self._decoder = msgspec.msgpack.Decoder(Row)
+
+def compute_identities(rows: Sequence[Row]) -> list[bytes]:
+    publishers, sources = [row.publisher for row in rows], [row.source.encode() for row in rows]
+    return compute_digests(publishers, sources, b"".join([row.vector for row in rows]))
+
+
+def get_lengths(locations: Locations) -> Locations:
+    return locations & np.uint64((1 << _LENGTH_BITS) - 1)
+
+
+class RowFile(ScratchFile):
+    _encoder = msgspec.msgpack.Encoder()
+    _decoder = msgspec.msgpack.Decoder(Row)
+
+    def append_rows(self, rows: Sequence[Row]) -> Entries:
+        """Return the ROW_ENTRY of each row."""
+        encoded_rows = list(map(self._encoder.encode, rows))
+        lengths = np.fromiter(map(len, encoded_rows), np.uint64, len(rows))
+        offsets = self.append_data(b"".join(encoded_rows)) + lengths.cumsum() - lengths
+        entries = np.empty(len(rows), ROW_ENTRY)
+        entries["identity"] = np.frombuffer(b"".join(compute_identities(rows)), "S16")
+        entries["source"] = [
+            xxh3_64_intdigest(f"{row.publisher} {row.source}".encode()) for row in rows
+        ]
+        entries["digest"] = [
+            xxh3_64_intdigest(encode_payload(row.publisher, row.source, row.metadata))
+            for row in rows
+        ]
+        entries["location"] = offsets << np.uint64(_LENGTH_BITS) | lengths
+        return entries
+
+    def read_row(self, location: int) -> Row:
+        return self._decoder.decode(self.read_data(*divmod(location, 1 << _LENGTH_BITS)))
+
+    def read_rows(self, locations: Locations) -> Iterator[Row]:
+        for start in range(0, len(locations), _CHUNK_ROW_COUNT):
+            yield from map(self.read_row, locations[start : start + _CHUNK_ROW_COUNT].tolist())
+
+
+class RowTable:
+    """Some rows of a `RowFile`, or those of its own, with 40 bytes of memory for each."""
+
+    def __init__(self, file: RowFile | None = None, entries: Entries | None = None) -> None:
+        self._file = file or RowFile()
+        self._entry_data = bytearray(b"" if entries is None else entries.tobytes())
 
     def __enter__(self) -> Self:
         return self
@@ -68,54 +108,31 @@ class RowTable:
         self.close()
 
     def __len__(self) -> int:
-        return len(self._offsets) - 1
+        return len(self._entry_data) // ROW_ENTRY.itemsize
 
     def close(self) -> None:
         self._file.close()
 
     @property
-    def hashes(self) -> NDArray[np.void]:
-        """The `identity`, `source` and `metadata` hash of each row."""
-        return np.frombuffer(self._hashes, _HASHES)
+    def entries(self) -> Entries:
+        """The ROW_ENTRY of each row. No row can be appended while the result exists."""
+        return np.frombuffer(self._entry_data, ROW_ENTRY)
 
     def append_rows(self, rows: Sequence[Row]) -> None:
-        encoded_rows = list(map(self._encoder.encode, rows))
-        data = memoryview(b"".join(encoded_rows))
-        try:
-            while data:
-                data = data[self._file.write(data) :]
-        except OSError as error:
-            raise TopicringError(
-                f"cannot store the rows in {tempfile.gettempdir()}: {error.strerror}; "
-                "nothing was written. Set TMPDIR to another directory"
-            ) from error
-        sizes = map(len, encoded_rows)
-        self._offsets.extend(itertools.accumulate(sizes, initial=self._offsets.pop()))
-        for row in rows:
-            self._hashes += (
-                xxh3_64_digest(f"{row.publisher} {row.source}".encode())
-                + xxh3_64_digest(row.vector)
-                + xxh3_64_digest(row.metadata)
-            )
+        self._entry_data += self._file.append_rows(rows).tobytes()
 
     def read_row(self, index: int) -> Row:
-        start, stop = self._offsets[index], self._offsets[index + 1]
-        return self._decoder.decode(os.pread(self._file.fileno(), stop - start, start))
+        return self._file.read_row(int(self.entries["location"][index]))
 
     def read_rows(self, indices: Indices) -> Iterator[Row]:
-        for start in range(0, len(indices), _INDEX_CHUNK_COUNT):
-            chunk = indices[start : start + _INDEX_CHUNK_COUNT]
-            if (np.diff(chunk) == 1).all():
-                yield from self._read_range(int(chunk[0]), int(chunk[-1]) + 1)
-            else:
-                yield from map(self.read_row, chunk.tolist())
+        return self._file.read_rows(self.entries["location"][indices])
 
     def find_distinct_rows(self) -> Indices:
         """Return the last row of each descriptor. Refuse two that differ in their metadata."""
-        order = self.hashes["identity"].argsort(kind="stable")
-        identities, metadata = self.hashes["identity"][order], self.hashes["metadata"][order]
+        order = self.entries["identity"].argsort(kind="stable")
+        identities, digests = self.entries["identity"][order], self.entries["digest"][order]
         is_repeated = identities[:-1] == identities[1:]
-        for position in np.flatnonzero(is_repeated & (metadata[:-1] != metadata[1:])):
+        for position in np.flatnonzero(is_repeated & (digests[:-1] != digests[1:])):
             first, second = map(self.read_row, order[position : position + 2])
             if not is_same_json(first.metadata, second.metadata):
                 raise InvalidFileError(
@@ -130,17 +147,8 @@ class RowTable:
         """Return the index here of the descriptor in each given row of `other`, or NO_MATCH."""
         if not len(self):
             return np.full(len(other_indices), NO_MATCH)
-        order = self.hashes["identity"].argsort()
-        identities = self.hashes["identity"][order]
-        targets = other.hashes["identity"][other_indices]
+        order = self.entries["identity"].argsort()
+        identities = self.entries["identity"][order]
+        targets = other.entries["identity"][other_indices]
         positions = np.minimum(identities.searchsorted(targets), len(self) - 1)
         return np.where(identities[positions] == targets, order[positions], NO_MATCH)
-
-    def _read_range(self, start_index: int, stop_index: int) -> list[Row]:
-        offsets = self._offsets[start_index : stop_index + 1]
-        base = offsets[0]
-        data = os.pread(self._file.fileno(), offsets[-1] - base, base)
-        return [
-            self._decoder.decode(data[start - base : stop - base])
-            for start, stop in itertools.pairwise(offsets)
-        ]

@@ -24,6 +24,8 @@ MAX_BATCH_HITS = 100_000  # The sum of k.
 MAX_QUERY_BATCH_BYTES = 4 << 20
 DEFAULT_PAGE_SIZE = 1_000
 MAX_PAGE_SIZE = 10_000
+DIGEST_PAGE_SIZE = 16_000
+MAX_LOOKUP_SIZE = 2_000
 MAX_BODY_BYTES = 32 << 20
 # For the JSON text of one query, descriptor or batch item: over 10 times the largest valid one.
 MAX_ITEM_BYTES = 256 << 10
@@ -265,6 +267,29 @@ class DescriptorPage(Struct, frozen=True):
 
     descriptors: list[Descriptor]
     next_cursor: str | None
+
+
+class DigestPage(Struct, frozen=True):
+    """Ids of 48 bytes in ascending order, and a digest of 8 bytes for each, both concatenated.
+
+    `ids` is null while the ring has a peer of release 0.5.0. Only a null cursor is the end.
+    """
+
+    ids: bytes | None
+    digests: bytes
+    next_cursor: str | None
+
+
+class LookupRequest(Struct, forbid_unknown_fields=True):
+    ids: Annotated[list[str], Meta(max_length=MAX_LOOKUP_SIZE)]
+    durable: bool = False
+
+
+class LookupPage(Struct, frozen=True):
+    """The descriptors that exist, in id order. The ids from `next_id` on need another request."""
+
+    descriptors: list[Descriptor]
+    next_id: str | None
 
 
 class DeletionCheckRequest(Struct, forbid_unknown_fields=True):

@@ -38,6 +38,7 @@ from topicring.model.vectors import (
 )
 
 FORMAT_VERSION = 1
+PAYLOAD_DIGEST_BYTES = 8
 
 _HEADER = struct.Struct("<HHI")
 _UINT32 = struct.Struct("<I")
@@ -63,6 +64,12 @@ class DescriptorBatch(msgspec.Struct, frozen=True, gc=False):
         cls, keys: Keys, vectors: Vectors, offsets: NDArray[np.uint32], payloads: bytes
     ) -> "DescriptorBatch":
         return cls(vectors.shape[1], keys.tobytes(), vectors.tobytes(), offsets.tobytes(), payloads)
+
+    @classmethod
+    def from_digests(cls, key_data: bytes, digests: bytes) -> "DescriptorBatch":
+        """Return rows without a vector, whose payloads are those of `compute_payload_digests`."""
+        offsets = np.arange(0, len(digests) + 1, PAYLOAD_DIGEST_BYTES, dtype=np.uint32)
+        return cls(0, key_data, b"", offsets.tobytes(), digests)
 
     @classmethod
     def create_empty(cls, dimensions: int) -> "DescriptorBatch":

@@ -92,6 +92,14 @@ class ScanRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fiel
     needs_copies: bool = False  # A write's reply will rest on the answer, which must be on 3 disks.
 
 
+class NarrowScanRequest(ScanRequest, gc=False):
+    """A scan that returns less. From protocol version 6 on."""
+
+    keys: bytes | None = None  # In place of the filters. Concatenated, ascending, in `interval`.
+    # Each row of the reply has no vector, and its payload's digest in place of the payload.
+    returns_digests: bool = False
+
+
 class LogPosition(msgspec.Struct, array_like=True, frozen=True, gc=False):
     group_id: GroupId
     index: int
@@ -275,6 +283,9 @@ SELECT_OR_SKIP: Method[ClientSelectRequest, SelectReply | Redirect] = Method(
 )
 SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(
     21, ScanRequest, ScanReply | Redirect, may_forward=True
+)
+NARROW_SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(
+    190, NarrowScanRequest, ScanReply | Redirect, may_forward=True
 )
 # UnavailableError, OverloadedError, RequestExpiredError, ClockSkewError, TooLargeError and
 # InsufficientStorageError mean that this attempt wrote nothing. After any other error from the

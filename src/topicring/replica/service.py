@@ -20,6 +20,7 @@ from topicring.protocol.replica_messages import (
     COUNT_ROWS,
     GET_LANDMARKS,
     LIST_MARKERS,
+    NARROW_SCAN,
     READ_CLOCK,
     SCAN,
     SEARCH,
@@ -88,6 +89,7 @@ class ReplicaService:
             SELECT_OR_SKIP, functools.partial(self._handle_filtered_search, may_skip=True)
         )
         context.endpoint.register(SCAN, self._handle_scan)
+        context.endpoint.register(NARROW_SCAN, self._handle_scan)
         context.endpoint.register(READ_CLOCK, lambda *_: self.read_clock())
         for method in (WRITE, BULK_WRITE, CONDITIONAL_WRITE, CONDITIONAL_BULK_WRITE):
             context.endpoint.register(method, self._handle_write)

@@ -16,8 +16,8 @@ from typing import Protocol, TypeVar
 
 import numpy as np
 
-from topicring.curve.interval import Interval, increment_key
-from topicring.model.batch import DescriptorBatch
+from topicring.curve.interval import KEY_BYTES, Interval, increment_key
+from topicring.model.batch import DescriptorBatch, compute_payload_digests
 from topicring.model.descriptor import encode_payload_prefix, encode_source_field
 from topicring.model.errors import UnavailableError
 from topicring.model.keys import KEY_STRING, decode_keys, search_keys
@@ -28,6 +28,7 @@ from topicring.protocol.replica_messages import (
     DeletionCheckRequest,
     LeaseClaim,
     MarkerRequest,
+    NarrowScanRequest,
     RawHit,
     Redirect,
     ScanReply,
@@ -256,9 +257,18 @@ def scan_table(
     state: RangeState, pending: Pending, request: ScanRequest, interval: Interval
 ) -> ScanReply | None:
     limit, end = request.limit, interval.end
-    rows = state.table.scan(interval, limit, request.publisher, request.source, MAX_SCAN_BYTES)
-    if len(rows) == limit or rows.byte_count >= MAX_SCAN_BYTES:
-        end = increment_key(rows.get_key(-1))
+    if isinstance(request, NarrowScanRequest) and request.keys is not None:
+        key_count = search_keys(decode_keys(request.keys), end)
+        rows = state.table.get_rows(request.keys[: key_count * KEY_BYTES])
+        if rows.byte_count > MAX_SCAN_BYTES:
+            rows = next(rows.split(MAX_SCAN_BYTES))
+            end = increment_key(rows.get_key(-1))
+    else:
+        rows = state.table.scan(interval, limit, request.publisher, request.source, MAX_SCAN_BYTES)
+        if len(rows) == limit or rows.byte_count >= MAX_SCAN_BYTES:
+            end = increment_key(rows.get_key(-1))
+    if isinstance(request, NarrowScanRequest) and request.returns_digests:
+        rows = DescriptorBatch.from_digests(rows.key_data, compute_payload_digests(rows))
     answered = Interval(interval.start, end)
     for command in pending:
         if not isinstance(command, Write) or not command.get_span().overlaps(answered):

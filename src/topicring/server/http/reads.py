@@ -7,7 +7,7 @@ import msgspec
 
 from topicring.coordinator.admission import Demand, estimate_read
 from topicring.coordinator.coordinator import Coordinator
-from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START
+from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, KEY_SPACE_START
 from topicring.model import api, error_texts
 from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
@@ -31,6 +31,7 @@ from topicring.server.metrics import Metrics
 MAX_PAGE_BYTES = 8 << 20
 
 _DELETION_CHECK_DECODER = msgspec.json.Decoder(api.DeletionCheckRequest)
+_LOOKUP_DECODER = msgspec.json.Decoder(api.LookupRequest)
 _GROUP_ID_PATTERN = re.compile("[0-9a-f]{16}")
 
 
@@ -82,6 +83,26 @@ class ReadHandlers:
                     "timeout_ms",
                 ),
                 estimate_demand=_estimate_page,
+            ),
+            Operation(
+                "get_batch",
+                "POST",
+                "/v1/descriptors/get",
+                self._get_descriptors,
+                "read",
+                api.LookupPage,
+                api.LookupRequest,
+                estimate_demand=lambda body_bytes, *_: estimate_read(body_bytes // (2 * KEY_BYTES)),
+            ),
+            Operation(
+                "list_digests",
+                "GET",
+                "/v1/digests",
+                self._list_digests,
+                "read",
+                api.DigestPage,
+                parameters=("cursor", "publisher", "durable", "timeout_ms"),
+                estimate_demand=lambda *_: estimate_read(api.DEFAULT_PAGE_SIZE),
             ),
             Operation(
                 "publishers",
@@ -136,18 +157,52 @@ class ReadHandlers:
             parse_boolean(call.parameters, "durable"),
             end,
         )
+        text, next_start = await self._encode_page(rows, next_start)
+        next_cursor = None if next_start is None else encode_cursor(next_start, listing)
+        return Response(b'{"descriptors":[%b],"next_cursor":%b}' % (text, encode_json(next_cursor)))
+
+    async def _get_descriptors(self, call: RoutedRequest) -> Response:
+        """Return those of up to 2,000 descriptors that exist."""
+        request, text, next_key = decode_body(_LOOKUP_DECODER, call.body), b"", None
+        keys = {parse_id(value, f"ids[{index}]") for index, value in enumerate(request.ids)}
+        if keys:
+            timeout = call.get_timeout()
+            page = await self._coordinator.get_descriptors(sorted(keys), timeout, request.durable)
+            text, next_key = await self._encode_page(*page)
+        next_id = None if next_key is None else next_key.hex()
+        return Response(b'{"descriptors":[%b],"next_id":%b}' % (text, encode_json(next_id)))
+
+    async def _list_digests(self, call: RoutedRequest) -> Response:
+        """List ids, each with a digest of its descriptor's publisher, source and metadata."""
+        publisher, cursor = map(call.parameters.get, ("publisher", "cursor"))
+        if publisher is not None:
+            validate_publisher(publisher)
+        listing = self._manifest.exchange_id, publisher, None
+        rows, next_start = await self._coordinator.list_digests(
+            KEY_SPACE_START if cursor is None else decode_cursor(cursor, listing),
+            api.DIGEST_PAGE_SIZE,
+            publisher,
+            call.get_timeout(),
+            parse_boolean(call.parameters, "durable"),
+        )
+        if rows is None:
+            return Response(encode_json(api.DigestPage(None, b"", None)))
+        next_cursor = None if next_start is None else encode_cursor(next_start, listing)
+        return Response(encode_json(api.DigestPage(rows.key_data, rows.payloads, next_cursor)))
+
+    async def _encode_page(
+        self, rows: DescriptorBatch, next_key: bytes | None
+    ) -> tuple[bytes, bytes | None]:
+        """Return the JSON objects of the rows that fit a page, and the key at which it ends."""
         chunks: list[bytes] = []
         for offset in range(0, len(rows), SLICE_ITEM_COUNT):
             if sum(map(len, chunks)) >= MAX_PAGE_BYTES:
-                next_start = rows.get_key(offset)
+                next_key = rows.get_key(offset)
                 break
             stop = min(offset + SLICE_ITEM_COUNT, len(rows))
             chunks.append(encode_descriptors(rows.slice(offset, stop)))
             await self._coordinator.admission.yield_to_queries()
-        next_cursor = None if next_start is None else encode_cursor(next_start, listing)
-        return Response(
-            b'{"descriptors":[%b],"next_cursor":%b}' % (b",".join(chunks), encode_json(next_cursor))
-        )
+        return b",".join(chunks), next_key
 
     async def _count_descriptors(self, call: RoutedRequest) -> Response:
         """Count the descriptors of each publisher."""
