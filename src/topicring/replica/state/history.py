@@ -34,8 +34,8 @@ from topicring.protocol.request_records import (
 )
 from topicring.replica.state import record_run
 from topicring.replica.state.history_capture import CapturedRun, HistoryCapture, decode_runs
-from topicring.replica.state.record_run import KeyRecords, RecordBlock, RecordRun
-from topicring.storage.files import Content
+from topicring.replica.state.record_run import BlockLocation, KeyRecords, RecordBlock, RecordRun
+from topicring.storage.files import Content, StoredFile
 
 NOT_APPLIED = 255  # In place of a RowOutcome.
 # Bounds the size of a record in a handoff. One request has at most 10,001 rows.
@@ -109,6 +109,10 @@ class RequestHistory:
     def unpersisted_bytes(self) -> int:
         """The memory that a checkpoint would free."""
         return sum(run.key_bytes for run in self._runs if run.block)
+
+    def list_files(self) -> set[StoredFile]:
+        sources = (run.block.source for run in self._runs if run.block)
+        return {source.file for source in sources if isinstance(source, BlockLocation)}
 
     def estimate_bytes(self, scope: bytes | None = None) -> tuple[int, int]:
         """Return the size of the records of `scope`, or of all, when encoded and in memory."""
