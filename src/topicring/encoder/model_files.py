@@ -11,6 +11,7 @@ from huggingface_hub.utils import disable_progress_bars  # type: ignore[attr-def
 
 from topicring.encoder.errors import EncoderError
 from topicring.model.encoder import EncoderSpec
+from topicring.runtime.files import is_directory, is_regular_file
 
 DIRECTORY_VARIABLE = "TOPICRING_ENCODER_DIR"
 
@@ -34,9 +35,9 @@ ModelFiles = dict[str, bytes]  # By the path within the model.
 def pin_model(model: str) -> tuple[EncoderSpec, ModelFiles]:
     """Return the current files of `model`, a directory or a name, and the record that pins them."""
     revision = None
-    if (directory := Path(model).absolute()).is_dir():
+    if is_directory(directory := Path(model).absolute()):
         model = os.path.normpath(directory)
-        names = [name for name in _ALL_NAMES if (directory / name).is_file()]
+        names = [name for name in _ALL_NAMES if is_regular_file(directory / name)]
     else:
         with _report_download_failure(f"encoder {model!r} is no directory, and"):
             listing = huggingface_hub.model_info(model)
