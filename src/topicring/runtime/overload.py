@@ -89,6 +89,9 @@ class OverloadMonitor:
 
     def admit_remote_read(self) -> None:
         """Refuse the backlog that was sent before the reports arrived, so that leases survive."""
+        if self._due_time is None and self._request_count < REQUESTS_PER_SAMPLE:
+            self._request_count += 1
+            return
         self.count_request()
         if self._persistent_lag > TARGET_LAG and self._due_time is not None:
             lag = self._runtime.get_time() - self._due_time

@@ -79,11 +79,12 @@ class CallTable:
 
     def add_call(self, call_id: int, call: PendingCall, now: float) -> None:
         self.calls[call_id] = call
-        call.due_time = call.deadline
+        due_time = call.deadline
         if call.method.ends_on_stall:
-            call.due_time = min(call.deadline, now + LATE_CALL_INTERVAL)
-        if call.due_time < self._timer_deadline:
-            self._arm_timer(call.due_time)
+            due_time = min(due_time, now + LATE_CALL_INTERVAL)
+        call.due_time = due_time
+        if due_time < self._timer_deadline:
+            self._arm_timer(due_time)
 
     def cancel_timer(self) -> None:
         if self._timer is not None:

@@ -26,6 +26,7 @@ MAX_RUNNING_HANDLERS = 4096
 _RELAY_ERRORS = {RelayNotSentError.code: NotSentError, RelayNoReplyError.code: NoReplyError}
 
 Body = bytes | memoryview
+encode_body = msgspec.msgpack.Encoder().encode
 
 
 class Origin(Sender, Protocol):
@@ -35,13 +36,15 @@ class Origin(Sender, Protocol):
 @dataclass(slots=True)
 class _Registration:
     method: Method[Any, Any]
+    decode_request: Callable[[Body], Any]
     handler: Callable[[Any, Sender], Any]
+    # The type of the last result that was no awaitable. Comparing it is cheaper than `hasattr`.
+    reply_type: type = type(None)
     running: dict[asyncio.Future[Any], None] = field(default_factory=dict)
 
 
 class Dispatcher:
     def __init__(self) -> None:
-        self.encode_body = msgspec.msgpack.Encoder().encode
         self._registrations: dict[int, _Registration] = {}
         self._error_decoder = msgspec.msgpack.Decoder(tuple[str, str])
 
@@ -50,14 +53,14 @@ class Dispatcher:
     ) -> None:
         if method.number in self._registrations:
             raise ValueError(f"method {method.number} already has a handler")
-        self._registrations[method.number] = _Registration(method, handler)
+        self._registrations[method.number] = _Registration(method, method.decode_request, handler)
 
     def get_method(self, number: int) -> Method[Any, Any] | None:
         registration = self._registrations.get(number)
         return None if registration is None else registration.method
 
     def encode_error(self, error: TopicringError) -> bytes:
-        return self.encode_body((error.code, str(error)))
+        return encode_body((error.code, str(error)))
 
     def decode_error(self, body: Body) -> TopicringError:
         code, message = self._error_decoder.decode(body)
@@ -73,8 +76,9 @@ class Dispatcher:
             message = f"{MAX_RUNNING_HANDLERS} requests of method {number} are in progress"
             self._send_error(origin, call_id, OverloadedError(message))
             return
+        decode_request, handler = registration.decode_request, registration.handler
         try:
-            request = registration.method.decode_request(body)
+            request = decode_request(body)
         except msgspec.ValidationError as error:
             # A later release may have added a field. The sender can ask another peer.
             message = f"protocol version {PROTOCOL_VERSION} cannot read this request: {error}"
@@ -83,15 +87,18 @@ class Dispatcher:
         except Exception as error:
             raise UndecodableBodyError(error) from error
         try:
-            result = registration.handler(request, origin)
-            if result is not None and hasattr(result, "__await__"):
-                future = asyncio.ensure_future(result)
-                registration.running[future] = None
-                future.add_done_callback(
-                    functools.partial(self._finish_handler, registration, origin, call_id)
-                )
-            elif call_id is not None:
-                origin.send_reply(REPLY, call_id, self.encode_body(result))
+            result = handler(request, origin)
+            if type(result) is not registration.reply_type:
+                if hasattr(result, "__await__"):
+                    future = asyncio.ensure_future(result)
+                    registration.running[future] = None
+                    future.add_done_callback(
+                        functools.partial(self._finish_handler, registration, origin, call_id)
+                    )
+                    return
+                registration.reply_type = type(result)
+            if call_id is not None:
+                origin.send_reply(REPLY, call_id, encode_body(result))
         except Exception as error:
             self._send_error(origin, call_id, error)
 
@@ -110,7 +117,7 @@ class Dispatcher:
         try:
             result = future.result()
             if call_id is not None:
-                origin.send_reply(REPLY, call_id, self.encode_body(result))
+                origin.send_reply(REPLY, call_id, encode_body(result))
         except asyncio.CancelledError:
             self._send_error(origin, call_id, TopicringError("the handler was cancelled"))
         except Exception as error:

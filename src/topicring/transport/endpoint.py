@@ -10,6 +10,7 @@ from topicring.model.ring import PeerInfo, RingId
 from topicring.protocol.method import Method, Reply, Request, Sender
 from topicring.runtime.environment import Runtime
 from topicring.transport.calls import PendingCall, refuse_request, resolve_future
+from topicring.transport.dispatch import encode_body
 from topicring.transport.forwarding import Forwarder
 from topicring.transport.frames import MAX_BODY_BYTES, RING
 from topicring.transport.hello import DuplicateNameError, Hello
@@ -40,7 +41,6 @@ class Endpoint:
         self._pool.negotiator.on_replacement = self._handle_replacement
         self._forwarder = Forwarder(self._pool)
         self._remotes = self._pool.remotes
-        self._encode_body = self._pool.dispatcher.encode_body
 
     async def announce_startup(self) -> None:
         """Listen, but answer only `probe_startup` until `start`."""
@@ -278,7 +278,7 @@ class Endpoint:
     def _send_request(
         self, peer: PeerInfo, method: Method[Any, Any], request: object, call: PendingCall | None
     ) -> None:
-        body = self._encode_body(request)
+        body = encode_body(request)
         remote = self._remotes.get(peer.name)
         if len(body) > MAX_BODY_BYTES:
             refuse_request(call, f"a request of {len(body)} bytes exceeds {MAX_BODY_BYTES}")

@@ -22,6 +22,7 @@ from topicring.protocol.method import (
     Sender,
 )
 from topicring.transport.calls import PendingCall, refuse_request, resolve_future
+from topicring.transport.dispatch import encode_body
 from topicring.transport.pool import LinkPool
 
 # One in the sender's group, and one in the target's.
@@ -73,7 +74,7 @@ class Forwarder:
             )
         forward = Forward(target, method.number, body, timeout, relay_count + 1)
         self.forwarded_count += 1
-        pool.send_request(relay, FORWARD, pool.dispatcher.encode_body(forward), call)
+        pool.send_request(relay, FORWARD, encode_body(forward), call)
         return True
 
     def _finish_call(self, argument: tuple[str, str, PendingCall], result: object) -> None:

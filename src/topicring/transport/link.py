@@ -33,7 +33,6 @@ from topicring.transport.frames import (
     REQUEST,
     ProtocolError,
     UndecodableBodyError,
-    decode_header,
 )
 from topicring.transport.health import PeerHealth
 from topicring.transport.network import Connection
@@ -54,6 +53,7 @@ BULK_FAILED_AFTER = 30.0  # A reset discards megabytes.
 
 _REPLAY_WINDOW = 256
 _REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
+_pack_header, _unpack_header = HEADER.pack, HEADER.unpack_from
 
 
 class LinkOwner(Protocol):
@@ -73,6 +73,37 @@ class LinkOwner(Protocol):
 class Link:
     """Also the `Sender` of the request that it is dispatching."""
 
+    # Each link is cold when it is used, and slots keep its state in one allocation.
+    __slots__ = (
+        "_call_table",
+        "_connection",
+        "_dispatcher",
+        "_get_time",
+        "_has_remote_finished",
+        "_last_call_id",
+        "_highest_request_id",
+        "_missing_requests",
+        "_overload",
+        "_owner",
+        "_ping_sent_at",
+        "_ping_sequence",
+        "_ping_waiters",
+        "_probe_timer",
+        "_silence",
+        "_unanswered_count",
+        "_unanswered_since",
+        "health",
+        "is_bulk",
+        "is_closed",
+        "is_finishing",
+        "is_withdrawn",
+        "peer",
+        "pending_count",
+        "ring_id",
+        "unpinned_at",
+        "used_at",
+    )
+
     def __init__(
         self,
         owner: LinkOwner,
@@ -88,6 +119,7 @@ class Link:
         self.pending_count = 0
         self.is_finishing = False
         self.is_closed = False
+        self.is_withdrawn = False  # Finishing or closed, so no call may start on it.
         self._owner = owner
         self._call_table = owner.call_table
         self._dispatcher = owner.dispatcher
@@ -113,29 +145,25 @@ class Link:
 
     def send_request(self, method: Method[Any, Any], body: bytes, call: PendingCall | None) -> None:
         """Start `call`, or send a one-way message if it is None."""
-        connection = self._connection
-        if (connection.has_backlog and connection.get_queued_bytes() > MAX_QUEUED_BYTES) or (
-            call is not None and self.pending_count >= MAX_PENDING_CALLS
-        ):
-            refuse_request(call, f"the queue for {self.peer.name} is full")
+        connection, get_time = self._connection, self._get_time
+        may_refuse = connection.has_backlog or self._silence or self.pending_count
+        if may_refuse and (reason := self._find_refusal(call)):
+            refuse_request(call, reason)
             return
-        if self._silence >= STALLED_AFTER and call is not None and call.method.ends_on_stall:
-            refuse_request(call, f"the link to {self.peer.name} is stalled")
-            return
-        now = self.used_at = self._get_time()
+        now = self.used_at = get_time()
         if call is None:
-            header = HEADER.pack(MESSAGE, method.number, 0)
+            connection.send_frame(_pack_header(MESSAGE, method.number, 0) + body)
         else:
             call_id = self._last_call_id = self._last_call_id + 1
             self.pending_count += 1
             call.owner = self
             self._call_table.add_call(call_id, call, now)
-            header = HEADER.pack(REQUEST, method.number, call_id)
-        connection.send_frame(header + body)
+            connection.send_frame(_pack_header(REQUEST, method.number, call_id) + body)
+        if not self._unanswered_count:
+            self._unanswered_count, self._unanswered_since = 1, now
+            return
         self._unanswered_count += 1
-        if self._unanswered_count == 1:
-            self._unanswered_since = now
-        elif (
+        if (
             self._unanswered_count >= PROBE_AFTER_FRAMES
             and now - self._unanswered_since > PROBE_AFTER_SECONDS
         ):
@@ -148,8 +176,7 @@ class Link:
         connection = self._connection
         # Requests stop at half of this limit, so they cannot starve replies.
         if not connection.has_backlog or connection.get_queued_bytes() <= 2 * MAX_QUEUED_BYTES:
-            header = HEADER.pack(kind, self._overload.reported_level, call_id)
-            connection.send_frame(header + body)
+            connection.send_frame(_pack_header(kind, self._overload.reported_level, call_id) + body)
 
     def send_control(self, kind: int, argument: int = 0) -> None:
         self.send_reply(kind, argument, b"")
@@ -158,9 +185,10 @@ class Link:
         if self.is_closed:
             return
         try:
-            kind, number, argument = decode_header(frame)
-            now = self._get_time()
-            self._unanswered_count = 0
+            if len(frame) < HEADER_BYTES:
+                raise ProtocolError(f"a frame of {len(frame)} bytes has no header")
+            kind, number, argument = _unpack_header(frame)
+            get_time, self._unanswered_count = self._get_time, 0
             if not self._silence:  # Otherwise only the outbound direction may be blocked.
                 self.health.suspected_until = None
             if kind == REQUEST:
@@ -168,19 +196,19 @@ class Link:
                     self._highest_request_id = argument
                 elif not self._accept_unordered_id(argument):
                     return
-                self.used_at = now
+                self.used_at = get_time()
                 self._dispatcher.handle_request(self, number, argument, frame[HEADER_BYTES:])
-            elif kind == MESSAGE:
-                self.used_at = now
-                self._dispatcher.handle_request(self, number, None, frame[HEADER_BYTES:])
-            elif kind in (REPLY, ERROR):
+            elif kind == REPLY or kind == ERROR:  # noqa: SIM109 (a tuple would be built each time)
                 if number or self._overload.reports:
-                    self._overload.record_report(self.peer.name, number, now)
+                    self._overload.record_report(self.peer.name, number, get_time())
                 self._handle_reply(kind, argument, frame[HEADER_BYTES:])
+            elif kind == MESSAGE:
+                self.used_at = get_time()
+                self._dispatcher.handle_request(self, number, None, frame[HEADER_BYTES:])
             elif kind == frames.PONG:
-                self._handle_pong(argument, now)
+                self._handle_pong(argument, get_time())
             else:
-                self._handle_control(kind, argument, now)
+                self._handle_control(kind, argument, get_time())
         except ProtocolError as error:
             logger.warning("closing the link to %s: %s", self.peer.name, error)
             self.fail(str(error))
@@ -231,13 +259,23 @@ class Link:
     def close(self, reason: str) -> None:
         if self.is_closed:
             return
-        self.is_closed = True
+        self.is_closed = self.is_withdrawn = True
         self._stop_probe()
         self._connection.close()
         self._owner.withdraw_link(self)
         self._resolve_pings(self._ping_sequence, is_answered=False)
         for call_id in self._get_pending_calls():
             self._fail_call(call_id, reason)
+
+    def _find_refusal(self, call: PendingCall | None) -> str | None:
+        connection = self._connection
+        if (connection.has_backlog and connection.get_queued_bytes() > MAX_QUEUED_BYTES) or (
+            call is not None and self.pending_count >= MAX_PENDING_CALLS
+        ):
+            return f"the queue for {self.peer.name} is full"
+        if self._silence >= STALLED_AFTER and call is not None and call.method.ends_on_stall:
+            return f"the link to {self.peer.name} is stalled"
+        return None
 
     def _get_pending_calls(self) -> dict[int, PendingCall]:
         calls = self._call_table.calls if self.pending_count else {}
@@ -268,8 +306,9 @@ class Link:
         except Exception as error:
             raise UndecodableBodyError(error) from error
         self._remove_call(call_id)
+        callback = call.callback
         try:
-            call.callback(call.argument, result)
+            callback(call.argument, result)
         except Exception as error:  # The link's other calls are unaffected.
             asyncio.get_running_loop().call_exception_handler(
                 {"message": "reply callback failed", "exception": error}
@@ -318,7 +357,7 @@ class Link:
             self.close("the link was idle")
 
     def _stop_calling(self, now: float) -> None:
-        self.is_finishing = True
+        self.is_finishing = self.is_withdrawn = True
         self.used_at = now  # The other side gets an idle timeout to close the connection.
         self._owner.withdraw_link(self)
 

@@ -55,6 +55,7 @@ _TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 KEEPALIVE_INTERVAL = 10  # Between unanswered probes. After 9, the kernel closes the connection.
 # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED.
 _DATE_ERROR_CODES = (9, 10)
+_pack_length, _get_time = LENGTH.pack, SystemRuntime.get_time
 
 
 class TlsNetwork:
@@ -174,6 +175,30 @@ class _HandshakePacer:
 class _TlsConnection(asyncio.Protocol):
     """One connection. `outcome` receives the result of the handshake; the server side has none."""
 
+    # Each connection is cold when its frame arrives, and slots keep its state in one allocation.
+    __slots__ = (
+        "__weakref__",
+        "_close_timer",
+        "_coalesce_until",
+        "_coalesced",
+        "_create_receiver",
+        "_has_partial_frame",
+        "_has_partial_record",
+        "_incoming",
+        "_is_closed",
+        "_outcome",
+        "_outgoing",
+        "_pacer",
+        "_reader",
+        "_receiver",
+        "_sent_bytes",
+        "_tls",
+        "_traffic",
+        "_transport",
+        "has_backlog",
+        "remote_institution",
+        "remote_name",
+    )
     _transport: asyncio.Transport
     _close_timer: asyncio.TimerHandle  # For the handshake, then for the certificate's expiry.
 
@@ -197,6 +222,7 @@ class _TlsConnection(asyncio.Protocol):
         self._receiver: Receiver | None = None
         self._reader: FrameReader | None = None
         self._has_partial_frame = False
+        self._has_partial_record = True  # OpenSSL may hold the start of one.
         self._is_closed = False
         self._coalesced: bytearray | None = None
         self._coalesce_until = 0.0
@@ -209,20 +235,14 @@ class _TlsConnection(asyncio.Protocol):
             self._receiver, self._reader.handle_frame = receiver, receiver.handle_frame
 
     def send_frame(self, frame: bytes) -> None:
-        data = LENGTH.pack(len(frame)) + frame
-        now = SystemRuntime.get_time()
-        if len(data) > RECORD_BYTES:
-            self._flush_frames()
-            self._write_records(data)
-        elif self._coalesced is not None:
-            self._coalesced += data
-            if len(self._coalesced) > RECORD_BYTES:
-                self._flush_frames()
-        elif now < self._coalesce_until:
-            self._coalesced = bytearray(data)
-            asyncio.get_running_loop().call_soon(self._flush_frames)
-        else:
-            self._write_records(data)
+        data, now = _pack_length(len(frame)) + frame, _get_time()
+        if now < self._coalesce_until or self._coalesced is not None or len(data) > RECORD_BYTES:
+            self._coalesce_frame(data)
+        elif not self._transport.is_closing():
+            self._tls.write(data)
+            self._transport.write(record := self._outgoing.read())
+            self._sent_bytes += len(record)
+            self._traffic.sent_bytes += len(record)
         self._coalesce_until = now + COALESCING_WINDOW
 
     def get_queued_bytes(self) -> int:
@@ -282,31 +302,31 @@ class _TlsConnection(asyncio.Protocol):
         self.has_backlog = False
 
     def data_received(self, data: bytes | memoryview) -> None:
-        incoming, reader = self._incoming, self._reader
-        if reader is None:
+        if self._reader is None:
             self._receive_handshake_data(data)
             return
         if len(data) > RECORD_BYTES:
             for chunk in _split_into_records(data):
                 self.data_received(chunk)
             return
+        incoming = self._incoming
         self._traffic.received_bytes += incoming.write(data)
         try:
             # Each read returns a whole record, so no plaintext stays behind in OpenSSL.
-            while incoming.pending and self._receiver is not None:
-                plaintext = self._tls.read(RECORD_BYTES)
+            while (byte_count := incoming.pending) and self._receiver is not None:
+                plaintext = self._tls.read(RECORD_BYTES if self._has_partial_record else byte_count)
+                self._has_partial_record = False
                 frame = plaintext[LENGTH_BYTES:]
                 # Most records hold exactly one frame, and can bypass the reader.
-                is_one_frame = plaintext[:LENGTH_BYTES] == LENGTH.pack(len(frame))
-                if is_one_frame and not self._has_partial_frame:
+                if plaintext.startswith(_pack_length(len(frame))) and not self._has_partial_frame:
                     self._receiver.handle_frame(frame)
-                elif plaintext:
+                elif plaintext and (reader := self._reader) is not None:
                     reader.feed_data(plaintext)
                     self._has_partial_frame = reader.has_partial_frame
                 else:
                     self.close()
         except ssl.SSLWantReadError:
-            pass
+            self._has_partial_record = True
         except (ssl.SSLError, ProtocolError) as error:
             # In TLS 1.3, a client's handshake ends before the server checks its certificate.
             reason = getattr(error, "reason", None) or ""
@@ -318,25 +338,34 @@ class _TlsConnection(asyncio.Protocol):
                 logger.warning("closing the connection to %s: %s", self.remote_name, error)
             self.close()
 
+    def _coalesce_frame(self, data: bytes) -> None:
+        if len(data) > RECORD_BYTES:
+            self._flush_frames()
+            self._write_records(data)
+        elif self._coalesced is None:
+            self._coalesced = bytearray(data)
+            asyncio.get_running_loop().call_soon(self._flush_frames)
+        else:
+            self._coalesced += data
+            if len(self._coalesced) > RECORD_BYTES:
+                self._flush_frames()
+
     def _flush_frames(self) -> None:
         data, self._coalesced = self._coalesced, None
         if data is not None:
-            self._write_records(bytes(data))
+            self._write_records(data)
 
-    def _write_records(self, data: bytes) -> None:
+    def _write_records(self, data: bytes | bytearray) -> None:
         if self._transport.is_closing():
-            return
-        if len(data) <= RECORD_BYTES:
-            self._tls.write(data)
-            self._transport.write(record := self._outgoing.read())
-            self._sent_bytes += len(record)
-            self._traffic.sent_bytes += len(record)
             return
         records = []
         for chunk in _split_into_records(data):
             self._tls.write(chunk)
             records.append(self._outgoing.read())
-        self._transport.writelines(records)
+        if len(records) == 1:
+            self._transport.write(records[0])
+        else:
+            self._transport.writelines(records)
         self._sent_bytes += (byte_count := sum(map(len, records)))
         self._traffic.sent_bytes += byte_count
 
@@ -393,7 +422,7 @@ def _convert_handshake_error(error: ssl.SSLError) -> OSError:
     )
 
 
-def _split_into_records(data: bytes | memoryview) -> list[memoryview]:
+def _split_into_records(data: bytes | bytearray | memoryview) -> list[memoryview]:
     view = memoryview(data)
     return [view[start : start + RECORD_BYTES] for start in range(0, len(data), RECORD_BYTES)]
 
