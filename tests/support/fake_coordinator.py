@@ -5,7 +5,6 @@ import collections
 import functools
 import math
 from dataclasses import dataclass, field
-from types import SimpleNamespace
 
 import numpy as np
 from msgspec.structs import replace
@@ -82,6 +81,32 @@ def build_peers(prefix, count, region="west"):
     return [PeerInfo(name, f"{name}:1", f"{name}-host", region) for name in names]
 
 
+@dataclass
+class FakeLink:
+    endpoint: "FakeEndpoint"
+    name: str
+
+    @property
+    def is_withdrawn(self):
+        return self.name in self.endpoint.cold_names
+
+    @property
+    def pending_count(self):
+        return self.endpoint.pending_counts[self.name]
+
+    @property
+    def health(self):
+        health = PeerHealth()
+        health.round_trip = self.endpoint.round_trips.get(self.name)
+        health.suspected_until = math.inf if self.name in self.endpoint.suspected_names else None
+        return health
+
+    def send_request(self, method, body, call):
+        peer, timeout = call.argument.peer, call.deadline - call.argument.send_time
+        request = method.decode_request(body)
+        self.endpoint.start_call(peer, method, request, timeout, call.callback, call.argument)
+
+
 class FakeEndpoint:
     def __init__(self, handle_call=None, local=LOCAL):
         self.local = local
@@ -134,12 +159,7 @@ class FakeEndpoint:
         return False
 
     def get_link(self, name):
-        if name in self.cold_names:
-            return None
-        health = PeerHealth()
-        health.round_trip = self.round_trips.get(name)
-        health.suspected_until = math.inf if name in self.suspected_names else None
-        return SimpleNamespace(pending_count=self.pending_counts[name], health=health)
+        return None if name in self.cold_names else FakeLink(self, name)
 
     def is_connected(self, peer):
         return peer.name not in self.cold_names

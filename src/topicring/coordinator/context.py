@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable
-from functools import cached_property
 
 from topicring.coordinator.admission import Admission
 from topicring.coordinator.coverage import build_partition
@@ -51,7 +50,10 @@ class CoordinatorContext:
         read_clock: ReadClock,
     ) -> None:
         self.runtime = runtime
+        self.loop = asyncio.get_running_loop()  # Which makes a system call before Python 3.12.
+        self.get_time = runtime.get_time
         self.endpoint = endpoint
+        self.overload = endpoint.overload
         self.manifest = manifest
         self.gossip = gossip
         self.range_map = gossip.range_map
@@ -65,7 +67,7 @@ class CoordinatorContext:
         self.slow_clock_offsets: dict[GroupId, float] = {}
         self.clock_sources = ClockSourcePool(runtime, endpoint, read_clock)
         self.radius_predictor = RadiusPredictor()
-        self.replicas = ReplicaSelector(endpoint, self.topology)
+        self.replicas = ReplicaSelector(endpoint, self.topology, self.range_map)
         self.landmarks = LandmarkCache(
             runtime, endpoint, manifest, self.range_map, self.replicas, read_policy
         )
@@ -81,11 +83,6 @@ class CoordinatorContext:
         self._refreshes: dict[Interval, asyncio.Task[None]] = {}
         self._refresh_bucket = TokenBucket(REFRESH_BURST, REFRESHES_PER_SECOND, runtime.get_time())
         endpoint.watch_blocked_links(self._request_link_check)
-
-    @cached_property
-    def loop(self) -> asyncio.AbstractEventLoop:
-        """Cached, because `get_running_loop` makes a system call before Python 3.12."""
-        return asyncio.get_running_loop()
 
     def get_partition(self) -> Geometry:
         """Return the geometry of the current routes and of the gaps between them."""

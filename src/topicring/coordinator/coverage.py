@@ -24,12 +24,8 @@ class Coverage:
     def __init__(self, vector: bytes) -> None:
         self.answers: list[Interval] = []  # The caller appends each answered interval.
         self.vector = vector
-        self._answered = IntervalSet()  # The union of the first `_merged_count` answers.
-        self._merged_count = 0
         self._partition: Geometry | None = None
-        self._bounds: Sequence[float] = ()
-        self._order: Sequence[int] = ()
-        self._part_bounds: dict[Interval, float] = {}
+        self._part_bounds: dict[Interval, float] | None = None
 
     def find_uncovered(
         self,
@@ -47,22 +43,25 @@ class Coverage:
         """
         if partition is not self._partition:
             self._rank_intervals(partition)
-        uncovered, whole_answers = [], set(self.answers)
+        bounds, intervals, answers = self._bounds, partition.intervals, set(self.answers)
+        # While every answer is a whole interval of `partition`, each other one is unanswered.
+        answered_keys = None if answers <= self._whole_intervals else IntervalSet(self.answers)
+        uncovered: list[Interval] = []
         for index in self._order if max_ranges is None else self._order[:max_ranges]:
             # A descriptor at exactly `radius` can still win the tie by its key.
-            if self._bounds[index] > radius:
+            if bounds[index] > radius:
                 break
-            interval = partition.intervals[index]
-            if interval in whole_answers:
+            if (interval := intervals[index]) in answers:
                 continue
-            while self._merged_count < len(self.answers):
-                self._answered.add(self.answers[self._merged_count])
-                self._merged_count += 1
-            for part in self._answered.find_gaps(interval):
-                if part is interval or self._compute_part_bound(partition, part) <= radius:
-                    uncovered.append(part)
-                    if len(uncovered) == limit:
-                        return uncovered
+            if answered_keys is None:
+                uncovered.append(interval)
+            else:
+                uncovered += self._find_parts(partition, answered_keys, interval, radius)
+            if limit is not None and len(uncovered) >= limit:
+                del uncovered[limit:]
+                break
+        if answered_keys is None:
+            self._whole_intervals.update(uncovered)
         return uncovered
 
     def find_home(self, partition: Geometry) -> Interval:
@@ -73,18 +72,28 @@ class Coverage:
 
     def find_nearest(self, partition: Geometry, radius: float) -> tuple[list[Interval], float]:
         """Return the home interval and the others within `radius`, and the bound of the next."""
-        nearest = [self.find_home(partition)]
-        for rank in range(1, len(self._order)):
-            if self._bounds[index := self._order[rank]] > radius:
-                return nearest, self._bounds[index]
+        nearest, next_bound = [self.find_home(partition)], math.inf
+        for index in self._order[1:]:
+            if self._bounds[index] > radius:
+                next_bound = self._bounds[index]
+                break
             nearest.append(partition.intervals[index])
-        return nearest, math.inf
+        self._whole_intervals.update(nearest)
+        return nearest, next_bound
 
     def _rank_intervals(self, partition: Geometry) -> None:
         self._bounds, self._order = partition.rank_intervals(self.vector)
         self._partition = partition
+        self._whole_intervals: set[Interval] = set()  # Some of those of `partition`.
 
-    def _compute_part_bound(self, partition: Geometry, part: Interval) -> float:
-        if part not in self._part_bounds:
-            self._part_bounds[part] = partition.compute_bound(self.vector, part)
-        return self._part_bounds[part]
+    def _find_parts(
+        self, partition: Geometry, answered_keys: IntervalSet, interval: Interval, radius: float
+    ) -> list[Interval]:
+        """Return the unanswered parts of `interval` that come within `radius`."""
+        if (parts := answered_keys.find_gaps(interval)) == [interval]:
+            return parts
+        bounds = self._part_bounds = self._part_bounds or {}
+        for part in parts:
+            if part not in bounds:
+                bounds[part] = partition.compute_bound(self.vector, part)
+        return [part for part in parts if bounds[part] <= radius]

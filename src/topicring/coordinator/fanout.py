@@ -35,7 +35,9 @@ from topicring.protocol.replica_messages import (
     SelectRequest,
 )
 from topicring.routing.hedging import HedgeDelay
-from topicring.transport.calls import resolve_future
+from topicring.transport.calls import PendingCall, resolve_future
+from topicring.transport.dispatch import encode_body
+from topicring.transport.link import Link
 
 MAX_STALL_DELAY = 0.25
 # A peer that reaches none of this many ranges is probably cut off, and asks no further ones.
@@ -43,6 +45,7 @@ MAX_UNANSWERED_RANGES = 8
 # A call outlives a shorter deadline, because its expiry makes the endpoint suspect the replica.
 MIN_CALL_TIMEOUT = 1.0
 TIMER_RESOLUTION = 0.001
+_THREE_CLOCK = LeaseMode.THREE_CLOCK  # An enum's attributes are slow.
 
 Request = TypeVar(
     "Request",
@@ -85,6 +88,29 @@ class Attempt(msgspec.Struct, gc=False):
 
 
 class Fanout(Generic[Request, Reply]):
+    __slots__ = (
+        "_callback",
+        "_context",
+        "_deadline",
+        "_failover",
+        "_get_time",
+        "_has_reply",
+        "_hedge_delay",
+        "_is_quorum_read",
+        "_plan",
+        "_stall_delay",
+        "_start_time",
+        "_subrequests",
+        "_timer",
+        "_timer_time",
+        "_verifier",
+        "attempts",
+        "contacted_names",
+        "on_close",
+        "on_refusal",
+        "round_count",
+    )
+
     def __init__(
         self,
         context: CoordinatorContext,
@@ -101,9 +127,10 @@ class Fanout(Generic[Request, Reply]):
         self._context = context
         self._plan = plan
         self._hedge_delay = hedge_delay
-        self._start_time = context.runtime.get_time()
+        self._get_time = get_time = context.get_time
+        self._start_time = get_time()
         self._deadline = self._start_time + timeout
-        self._stall_delay = min(timeout / 8, MAX_STALL_DELAY)
+        self._stall_delay = MAX_STALL_DELAY if timeout > 8 * MAX_STALL_DELAY else timeout / 8
         self._subrequests: dict[Interval, Subrequest] = {}
         self._has_reply = False
         self._failover: Failover | None = None
@@ -156,7 +183,7 @@ class Fanout(Generic[Request, Reply]):
     def resume_plan(self) -> None:
         """Ask the plan for a batch again, because it has withheld one."""
         if self._callback is not None:
-            now = self._context.runtime.get_time()
+            now = self._get_time()
             self._arm_timer(now, now)
 
     def close(self) -> None:
@@ -195,15 +222,34 @@ class Fanout(Generic[Request, Reply]):
                 self._context.breakers.isolated_revision = self._context.range_map.member_revision
             self._finish_read(needed)
             return
-        if self._subrequests:
+        if has_earlier_calls := bool(self._subrequests):
             unasked = self._update_subrequests(needed, now)
             batch = self._plan.select_batch(unasked, self._may_start_round(now))
         else:
             batch = self._plan.select_batch(needed, True)
-        self._start_batch(batch, now)
+        context, round_number = self._context, self.round_count + 1
+        stall_time, retry_time = now + self._stall_delay, now + self._hedge_delay.seconds
+        has_reports, failed_groups = context.overload.reports, context.breakers.entries
+        if has_reports and self.on_refusal is None:
+            self._ensure_failover().admit_batch(batch, now)
+        for interval in batch:
+            partner = None if has_reports else context.replicas.find_partner(interval)
+            if partner is None or (failed_groups and partner.record.group_id in failed_groups):
+                subrequest = Subrequest(interval, round_number, now, stall_time)
+                self._subrequests[interval] = subrequest
+                self._start_attempt(subrequest, now, is_first=True)
+            else:
+                names = partner.names
+                subrequest = self._subrequests[interval] = Subrequest(
+                    interval, round_number, now, stall_time, retry_time, names, names, 1
+                )
+                self._send_call(subrequest, partner.record, partner.peer, partner.link, now)
         if self._verifier is not None and not self._is_quorum_read:
             self._verifier.request_readings()
-        self._arm_timer(now, self._deadline if self._subrequests else now + self._stall_delay)
+        if has_earlier_calls or self._failover is not None:
+            self._arm_timer(now, self._find_wake_time(now))
+        else:
+            self._arm_timer(now, retry_time if retry_time < stall_time else stall_time)
 
     def _update_subrequests(self, needed: list[Interval], now: float) -> list[Interval]:
         """Drop those that are not `needed`, and retry the due ones. Return the other intervals."""
@@ -220,7 +266,7 @@ class Fanout(Generic[Request, Reply]):
         if self._reaches_no_range():
             return False
         # A wider search would only add to an overload that makes the replies late.
-        is_postponed = self._context.admission.monitor.is_lagging() and (
+        is_postponed = self._context.overload.is_lagging() and (
             now < (self._start_time + self._deadline) / 2
         )
         return not is_postponed and self._is_round_over(now)
@@ -229,27 +275,6 @@ class Fanout(Generic[Request, Reply]):
         return not self._has_reply and (
             len(self._subrequests) >= MAX_UNANSWERED_RANGES or self._context.breakers.is_isolated()
         )
-
-    def _start_batch(self, batch: Sequence[Interval], now: float) -> None:
-        context = self._context
-        has_reports = bool(context.admission.monitor.reports)
-        if has_reports and self.on_refusal is None:
-            self._ensure_failover().admit_batch(batch, now)
-        round_number, stall_time = self.round_count + 1, now + self._stall_delay
-        for interval in batch:
-            subrequest = self._subrequests[interval] = Subrequest(
-                interval, round_number, now, stall_time
-            )
-            route = None if has_reports else context.range_map.find_route(interval.start)
-            if (
-                route
-                and route.record.group_id not in context.breakers.entries
-                and (peer := context.replicas.find_partner(route.record))
-            ):
-                subrequest.retry_time = now + self._hedge_delay.seconds
-                self._send_call(subrequest, route.record, peer, now)
-            else:
-                self._start_attempt(subrequest, now, is_first=True)
 
     def _is_round_over(self, now: float) -> bool:
         for subrequest in self._subrequests.values():  # noqa: SIM110 (a generator is slower)
@@ -275,42 +300,47 @@ class Fanout(Generic[Request, Reply]):
             if not self._context.replicas.is_direct(peer):
                 delay += self._context.endpoint.get_round_trip(peer) or delay
             subrequest.retry_time = now + delay * 2 ** len(subrequest.pending_names)
-            self._send_call(subrequest, record, peer, now)
+            subrequest.call_count += 1
+            subrequest.tried_names += (peer.name,)
+            subrequest.pending_names += (peer.name,)
+            self._send_call(subrequest, record, peer, None, now)
 
     def _resume_subrequests(self) -> None:
         """Reconsider those that have no pending call, because a circuit breaker has closed."""
-        now = self._context.runtime.get_time()
+        now = self._get_time()
         for subrequest in self._subrequests.values():
             if not subrequest.pending_names:
                 subrequest.retry_time, subrequest.call_count = now, 0
-        self._arm_timer(now, self._deadline)
+        self._arm_timer(now, self._find_wake_time(now))
 
     def _send_call(
-        self, subrequest: Subrequest, record: RangeRecord, peer: PeerInfo, now: float
+        self,
+        subrequest: Subrequest,
+        record: RangeRecord,
+        peer: PeerInfo,
+        link: Link | None,
+        now: float,
     ) -> None:
-        subrequest.call_count += 1
-        subrequest.tried_names += (peer.name,)
-        subrequest.pending_names += (peer.name,)
+        """Without a `link`, the endpoint finds a path to `peer`."""
         self.contacted_names.add(peer.name)
-        timeout = self._deadline - now
-        request: Any = self._plan.build_request(subrequest.interval, record, timeout)
+        plan, interval, timeout = self._plan, subrequest.interval, self._deadline - now
+        request: Any = plan.build_request(interval, record, timeout)
         if self._is_quorum_read:
             request.is_quorum_read = True
-        elif record.lease_mode is LeaseMode.THREE_CLOCK:
+        elif record.lease_mode is _THREE_CLOCK:
             expected_at = now + self._hedge_delay.seconds - self._hedge_delay.margin
             self._ensure_verifier().expect_reading(peer, record.members, expected_at)
-        interval, round_number = subrequest.interval, subrequest.round_number
-        attempt = Attempt(subrequest, interval, round_number, peer, record, now)
+        attempt = Attempt(subrequest, interval, subrequest.round_number, peer, record, now)
         if self.attempts is not None:
             self.attempts.append(attempt)
-        self._context.endpoint.start_call(
-            peer,
-            self._plan.method,
-            request,
-            max(timeout, MIN_CALL_TIMEOUT),
-            self._handle_result,
-            attempt,
-        )
+        method, callback = plan.method, self._handle_result
+        if timeout < MIN_CALL_TIMEOUT:
+            timeout = MIN_CALL_TIMEOUT
+        if link is None:
+            self._context.endpoint.start_call(peer, method, request, timeout, callback, attempt)
+        else:
+            call = PendingCall(method, now + timeout, callback, attempt)
+            link.send_request(method, encode_body(request), call)
 
     def _ensure_verifier(self) -> LeaseVerifier[tuple[Attempt, Reply]]:
         if self._verifier is None:
@@ -322,89 +352,101 @@ class Fanout(Generic[Request, Reply]):
             )
         return self._verifier
 
-    def _handle_result(self, attempt: Attempt, result: Reply | Redirect | TopicringError) -> None:
-        context = self._context
-        now = context.runtime.get_time()
-        attempt.duration = now - attempt.send_time
-        if isinstance(result, (TopicringError, Redirect)):
+    def _handle_result(self, attempt: Attempt, result: Any) -> None:
+        context, get_time = self._context, self._get_time
+        now = get_time()
+        attempt.duration = duration = now - attempt.send_time
+        is_search_reply = type(result) is SearchReply  # A failing `isinstance` is slow.
+        if not is_search_reply and isinstance(result, (TopicringError, Redirect)):
             attempt.failure = "redirect" if isinstance(result, Redirect) else result.code
             if not isinstance(result, OverloadedError):
                 context.breakers.record_failure(attempt.record)
-        else:
-            # Calls that lost to a hedge count too, or the median would miss the slow ones.
-            self._hedge_delay.record_call(attempt.duration)
-            context.retry_budget.record_reply()
-            context.breakers.isolated_revision = None
-            if context.breakers.entries:
-                context.breakers.close_breaker(attempt.record.group_id)
-            if result.lease is not None and self._callback is not None:
-                attempt.subrequest.retry_time = math.inf  # The verifier hedges its own calls.
-                self._ensure_verifier().submit_reply(attempt.peer, result.lease, (attempt, result))
-                return
-        self._use_result(attempt, result, now)
+            self._handle_failure(attempt, result, now)
+            return
+        # Calls that lost to a hedge count too, or the median would miss the slow ones.
+        self._hedge_delay.record_call(duration)
+        context.retry_budget.reply_count += 1
+        breakers = context.breakers
+        if breakers.entries or breakers.isolated_revision is not None:
+            breakers.record_reply(attempt.record.group_id)
+        if result.lease is None:
+            self._use_reply(attempt, result, now)
+        elif self._callback is not None:
+            attempt.subrequest.retry_time = math.inf  # The verifier hedges its own calls.
+            self._ensure_verifier().submit_reply(attempt.peer, result.lease, (attempt, result))
 
     def _handle_validity(self, leased: tuple[Attempt, Reply], is_valid: bool) -> None:
         attempt, reply = leased
-        self._use_result(attempt, reply if is_valid else None, self._context.runtime.get_time())
+        if is_valid:
+            self._use_reply(attempt, reply, self._get_time())
+        else:
+            self._handle_failure(attempt, None, self._get_time())
 
-    def _use_result(
-        self, attempt: Attempt, result: Reply | Redirect | TopicringError | None, now: float
-    ) -> None:
-        """`result` is None in place of a leased reply that could not be verified."""
-        subrequest = attempt.subrequest
+    def _use_reply(self, attempt: Attempt, reply: Reply, now: float) -> None:
+        interval, subrequests = attempt.interval, self._subrequests
         # Only the first reply to a current subrequest is used, so answers never overlap.
-        if self._callback is None or self._subrequests.get(subrequest.interval) is not subrequest:
+        if self._callback is None or subrequests.get(interval) is not attempt.subrequest:
             return
-        if subrequest.round_number > self.round_count:
-            self.round_count = subrequest.round_number
         try:
-            if self._apply_result(attempt, result, now):
+            try:
+                self._plan.accept_reply(interval, reply)
+            except (TopicringError, ValueError) as error:
+                attempt.failure = TopicringError.code
+                self._handle_failure(attempt, error, now)
+                return
+            if attempt.round_number > self.round_count:
+                self.round_count = attempt.round_number
+            del subrequests[interval]
+            self._has_reply = True
+            if not subrequests or self._is_round_over(now):
                 self._advance_plan(now)
         except Exception as error:
             self._finish_read(error)
 
-    def _apply_result(
-        self, attempt: Attempt, result: Reply | Redirect | TopicringError | None, now: float
-    ) -> bool:
-        """Return whether the plan should advance now."""
-        subrequest = attempt.subrequest
-        if result is None:
-            self._is_quorum_read = True
-            self._ensure_failover().record_unverified_lease(subrequest, attempt.peer, now)
-        elif isinstance(result, TopicringError):
-            self._ensure_failover().record_error(subrequest, attempt.peer, result, now)
-        elif isinstance(result, Redirect):
-            self._ensure_failover().record_redirect(subrequest, attempt.peer, result, now)
-        else:
-            try:
-                self._plan.accept_reply(subrequest.interval, result)
-            except (TopicringError, ValueError) as error:
-                self._ensure_failover().record_error(subrequest, attempt.peer, error, now)
+    def _handle_failure(
+        self, attempt: Attempt, failure: Redirect | Exception | None, now: float
+    ) -> None:
+        """`failure` is None for a leased reply that could not be verified."""
+        subrequest, peer = attempt.subrequest, attempt.peer
+        if self._callback is None or self._subrequests.get(attempt.interval) is not subrequest:
+            return
+        self.round_count = max(self.round_count, attempt.round_number)
+        try:
+            if failure is None:
+                self._is_quorum_read = True
+                self._ensure_failover().record_unverified_lease(subrequest, peer, now)
+            elif isinstance(failure, Redirect):
+                self._ensure_failover().record_redirect(subrequest, peer, failure, now)
             else:
-                del self._subrequests[subrequest.interval]
-                self._has_reply = True
-                return self._is_round_over(now)
-        return True
+                self._ensure_failover().record_error(subrequest, peer, failure, now)
+            self._advance_plan(now)
+        except Exception as error:
+            self._finish_read(error)
 
-    def _arm_timer(self, now: float, latest_time: float) -> None:
-        """A timer that is due early stays armed, so a query without delays arms only one."""
-        wake_time = min(latest_time, self._deadline)
+    def _find_wake_time(self, now: float) -> float:
+        """Without a subrequest, the plan has withheld its batch, and is asked again."""
+        wake_time = math.inf if self._subrequests else now + self._stall_delay
         for subrequest in self._subrequests.values():
-            if subrequest.retry_time < wake_time:
-                wake_time = subrequest.retry_time
+            wake_time = min(wake_time, subrequest.retry_time)
             if now < subrequest.stall_time < wake_time:
                 wake_time = subrequest.stall_time
+        return wake_time
+
+    def _arm_timer(self, now: float, wake_time: float) -> None:
+        """A timer that is due earlier stays armed, so a query without delays arms only one."""
+        if wake_time > self._deadline:
+            wake_time = self._deadline
         if wake_time < self._timer_time:
             if self._timer is not None:
                 self._timer.cancel()
-            delay = max(wake_time - now, TIMER_RESOLUTION)
+            delay = wake_time - now if wake_time > now + TIMER_RESOLUTION else TIMER_RESOLUTION
             self._timer = self._context.loop.call_later(delay, self._handle_timer)
             self._timer_time = wake_time
 
     def _handle_timer(self) -> None:
         self._timer, self._timer_time = None, math.inf
         try:
-            self._advance_plan(self._context.runtime.get_time())
+            self._advance_plan(self._get_time())
         except Exception as error:
             self._finish_read(error)
 

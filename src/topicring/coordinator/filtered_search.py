@@ -106,6 +106,23 @@ class FilteredSearchPlan(SearchPlan):
         client_id = self._claim.client_id
         return ClientSelectRequest(interval, queries, filters, version, timeout, False, client_id)
 
+    def accept_reply(self, interval: Interval, reply: SelectReply) -> None:
+        if len(reply.hits) != 1:
+            raise ValueError(f"the reply answers {len(reply.hits)} queries instead of 1")
+        answered = self._read_scope(interval, reply)
+        if hits := HITS_DECODER.decode(reply.hits[0]):
+            self.merge_hits(hits)
+        self.answers.append(answered)
+        if self._fanout is None:
+            return
+        claim, open_count = self._claim, self._fanout.count_open_ranges() - 1
+        if len(self.hits) == self.query.k or claim.has_only_stragglers(
+            self.request_count, open_count
+        ):
+            claim.release_slot()
+        elif claim.is_round_over(self._last_batch_size, open_count):
+            self._fanout.end_round()
+
     def merge_hits(self, hits: list[RawHit]) -> None:
         if self.query.is_distinct:
             nearest: dict[bytes, RawHit] = {}
@@ -123,22 +140,6 @@ class FilteredSearchPlan(SearchPlan):
     def _release_claim(self) -> None:
         self._claim.release_slot()
         del self._claim, self._fanout  # Breaks the reference cycles.
-
-    def _merge_reply(self, interval: Interval, reply: SelectReply) -> None:
-        if len(reply.hits) != 1:
-            raise ValueError(f"the reply answers {len(reply.hits)} queries instead of 1")
-        if hits := HITS_DECODER.decode(reply.hits[0]):
-            self.merge_hits(hits)
-        self.answers.append(reply.interval)
-        if self._fanout is None:
-            return
-        claim, open_count = self._claim, self._fanout.count_open_ranges() - 1
-        if len(self.hits) == self.query.k or claim.has_only_stragglers(
-            self.request_count, open_count
-        ):
-            claim.release_slot()
-        elif claim.is_round_over(self._last_batch_size, open_count):
-            self._fanout.end_round()
 
     def _check_versions(self, intervals: Sequence[Interval]) -> None:
         """A member's refusal of a time bound would count as a failure of its range."""

@@ -19,7 +19,13 @@ from topicring.model.errors import OverloadedError, TopicringError, UnavailableE
 from topicring.model.query import ClientQuery
 from topicring.model.ring import RangeRecord
 from topicring.protocol.method import Method
-from topicring.protocol.replica_messages import SEARCH, RawHit, SearchReply, SearchRequest
+from topicring.protocol.replica_messages import (
+    SEARCH,
+    RawHit,
+    SearchReply,
+    SearchRequest,
+    SelectReply,
+)
 
 MAX_BATCH_SIZE = 1024
 # Calls for more hits than this take longer, so they have a median of their own.
@@ -45,7 +51,7 @@ AnswerCallback = Callable[[QueryAnswer | Exception], None]
 def create_plan(context: CoordinatorContext, query: ClientQuery) -> "SearchPlan":
     """Return the plan of a query that every row qualifies for."""
     landmarks = context.landmarks
-    landmarks.request_check(context.runtime.get_time())
+    landmarks.request_check(context.get_time())
     if landmarks.is_predicting and query.radius == math.inf:
         plan = SpeculativeSearchPlan(context, query)
         estimate = landmarks.estimate_radius(query.vector, plan.find_home(context.get_partition()))
@@ -63,7 +69,7 @@ class SearchPlan(Coverage):
     was_withheld = False  # A round has waited for a slot: see `filtered_search.py`.
 
     def __init__(self, context: CoordinatorContext, query: ClientQuery) -> None:
-        super().__init__(query.vector)
+        Coverage.__init__(self, query.vector)
         self.query = query
         self.hits: list[RawHit] = []
         self.radius = query.radius
@@ -112,11 +118,11 @@ class SearchPlan(Coverage):
         )
 
     def accept_reply(self, interval: Interval, reply: Any) -> None:
-        if reply.interval is not None and not interval.covers(reply.interval):
-            raise ValueError(f"the reply for {reply.interval} exceeds the requested {interval}")
-        if reply.records:
-            self._context.gossip.merge_records(reply.records)
-        self._merge_reply(interval, reply)
+        if reply.interval is not None or reply.records:
+            interval = self._read_scope(interval, reply)
+        self.answers.append(interval)
+        if reply.hits:
+            self.merge_hits(reply.hits)
 
     def merge_hits(self, hits: list[RawHit]) -> None:
         """Only unanswered keys are requested, so no key arrives twice, even during a handoff."""
@@ -171,10 +177,13 @@ class SearchPlan(Coverage):
         partition = self._context.get_partition()
         return list(IntervalSet(self.find_uncovered(partition, self.radius, None, max_ranges)))
 
-    def _merge_reply(self, interval: Interval, reply: Any) -> None:
-        self.answers.append(reply.interval or interval)
-        if reply.hits:
-            self.merge_hits(reply.hits)
+    def _read_scope(self, requested: Interval, reply: SearchReply | SelectReply) -> Interval:
+        """Return the keys that `reply` answers for, and learn its records."""
+        if reply.interval is not None and not requested.covers(reply.interval):
+            raise ValueError(f"the reply for {reply.interval} exceeds the requested {requested}")
+        if reply.records:
+            self._context.gossip.merge_records(reply.records)
+        return reply.interval or requested
 
 
 def find_busy_intervals(
@@ -206,7 +215,7 @@ class SpeculativeSearchPlan(SearchPlan):
         self._predicted_radius = self._speculative_radius = math.inf
         self._first_batch: list[Interval] = []
         self._speculative_intervals: set[Interval] = set()
-        self._withheld_replies: dict[Interval, SearchReply] = {}
+        self._withheld_replies: dict[Interval, list[RawHit]] = {}  # By answered interval.
 
     def set_prediction(self, radius: float) -> None:
         """With an infinite `radius`, the plan does not speculate."""
@@ -240,16 +249,17 @@ class SpeculativeSearchPlan(SearchPlan):
             request.radius = min(request.radius, self._speculative_radius)
         return request
 
-    def _merge_reply(self, interval: Interval, reply: SearchReply) -> None:
+    def accept_reply(self, interval: Interval, reply: SearchReply) -> None:
         withheld = self._withheld_replies
         if interval in self._speculative_intervals:
+            answered = self._read_scope(interval, reply)
             self._speculative_intervals.remove(interval)
-            withheld[interval] = reply
+            withheld[answered] = reply.hits
         else:
-            super()._merge_reply(interval, reply)
+            super().accept_reply(interval, reply)
         if withheld and self._is_speculative_radius_sufficient():
-            for item in withheld.items():
-                super()._merge_reply(*item)
+            self.answers += withheld
+            self.merge_hits([hit for hits in withheld.values() for hit in hits])
             withheld.clear()
 
     def _conclude_search(
@@ -264,5 +274,5 @@ class SpeculativeSearchPlan(SearchPlan):
         radius = self._speculative_radius
         if self.radius <= radius:
             return True
-        hit_count = sum(len(reply.hits) for reply in self._withheld_replies.values())
+        hit_count = sum(map(len, self._withheld_replies.values()))
         return hit_count + sum(hit[0] <= radius for hit in self.hits) >= self.query.k

@@ -47,6 +47,10 @@ class BreakerTable:
         # A call may fail after its record has been replaced.
         breaker.failure_count += record.version[:3] == breaker.record.version[:3]
 
+    def record_reply(self, group_id: GroupId) -> None:
+        self.isolated_revision = None
+        self.close_breaker(group_id)
+
     def close_breaker(self, group_id: GroupId) -> None:
         if breaker := self.entries.pop(group_id, None):
             for resume_read in breaker.waiters:

@@ -47,12 +47,12 @@ class RetryBudget(TokenBucket):
     def __init__(self, now: float) -> None:
         super().__init__(MAX_TOKENS, TOKENS_PER_SECOND, now)
         self.admitted_count = 0
-
-    def record_reply(self) -> None:
-        self._tokens += TOKENS_PER_REPLY
+        self.reply_count = 0  # Since the last `admit_call`. A reply adds to it.
 
     def admit_call(self, now: float, *, is_urgent: bool) -> bool:
         """Half of the tokens are for urgent calls, so that needless hedges cannot starve them."""
+        self._tokens += TOKENS_PER_REPLY * self.reply_count
+        self.reply_count = 0
         is_admitted = self.acquire_token(now, 0.0 if is_urgent else MAX_TOKENS / 2)
         self.admitted_count += is_admitted
         return is_admitted

@@ -8,38 +8,86 @@ import math
 import statistics
 from collections.abc import Container, Iterable
 
+import msgspec
+
+from topicring.curve.interval import Interval
+from topicring.gossip.range_map import RangeMap, Route
 from topicring.model.ring import Member, PeerInfo, RangeRecord
+from topicring.routing.pairing import PARTNER_COUNT
 from topicring.routing.topology import Topology
 from topicring.transport.endpoint import Endpoint
+from topicring.transport.link import Link
+
+
+class Partner(msgspec.Struct, gc=False):
+    """A healthy member in this region, with an open link."""
+
+    link: Link
+    peer: PeerInfo
+    names: tuple[str]  # Of `peer` alone.
+    record: RangeRecord
+    added_load: int  # In calls. Writes alone make a leader the busiest member.
+
+
+class _RangePartners(msgspec.Struct, gc=False):
+    structure_revision: int  # Of the map, when `route` was last found in it.
+    route: Route
+    partners: list[Partner]  # The preferred one first.
 
 
 class ReplicaSelector:
-    def __init__(self, endpoint: Endpoint, topology: Topology) -> None:
+    def __init__(self, endpoint: Endpoint, topology: Topology, range_map: RangeMap) -> None:
         self._endpoint = endpoint
         self._topology = topology
+        self._range_map = range_map
         self._region = endpoint.local.region
+        self._cached_partners: dict[Interval, _RangePartners] = {}
 
-    def find_partner(self, record: RangeRecord) -> PeerInfo | None:
-        """Return the less busy of the two preferred members, if nothing speaks against it."""
-        load, best_peer, least_count = record.load, None, math.inf
-        for member in self._topology.get_paths(record).linked[:2]:
+    def find_partner(self, interval: Interval) -> Partner | None:
+        """Return the less busy of the two preferred members for the start of `interval`."""
+        cached = self._cached_partners.get(interval)
+        if cached is not None and cached.structure_revision == self._range_map.structure_revision:
+            partners = cached.partners
+        else:
+            partners = self._list_partners(interval, cached)
+        best_partner, least_load = None, math.inf
+        for partner in partners:
+            link = partner.link
+            if link.is_withdrawn:
+                self._cached_partners.pop(interval, None)
+            elif link.health.suspected_until is None:
+                if not (load := link.pending_count + partner.added_load):
+                    return partner
+                if load < least_load:
+                    best_partner, least_load = partner, load
+        return best_partner
+
+    def _list_partners(self, interval: Interval, cached: _RangePartners | None) -> list[Partner]:
+        """Cache the result, unless a link may yet open."""
+        range_map, endpoint = self._range_map, self._endpoint
+        route = range_map.find_route(interval.start)
+        if cached is not None and cached.route is route:
+            cached.structure_revision = range_map.structure_revision
+            return cached.partners
+        self._cached_partners.pop(interval, None)
+        if route is None:
+            return []
+        record, partners, has_all_links = route.record, [], True
+        for member in self._topology.get_paths(record).linked[:PARTNER_COUNT]:
             peer = member.peer
-            link = self._endpoint.get_link(peer.name)
-            if (
-                link is None
-                or link.health.suspected_until is not None
-                or peer.region != self._region
-            ):
+            if peer.region != self._region or not record.load.is_healthy(member.id):
                 continue
-            if (load.impairments or load.unreachable_ids) and not load.is_healthy(member.id):
+            if (link := endpoint.get_link(peer.name)) is None:
+                has_all_links = False
                 continue
-            # Writes alone make a leader the busiest member.
-            is_leader = member.id == record.leader_id and peer.name != self._endpoint.local.name
-            if not (count := link.pending_count + is_leader):
-                return peer
-            if count < least_count:
-                best_peer, least_count = peer, count
-        return best_peer
+            is_leader = member.id == record.leader_id and peer.name != endpoint.local.name
+            partners.append(Partner(link, peer, (peer.name,), record, is_leader))
+        if has_all_links and partners:
+            if len(self._cached_partners) > 2 * len(range_map.routes):  # Most are of old layouts.
+                self._cached_partners.clear()
+            revision = range_map.structure_revision
+            self._cached_partners[interval] = _RangePartners(revision, route, partners)
+        return partners
 
     def choose_peer(self, record: RangeRecord, excluded_names: Container[str]) -> PeerInfo | None:
         """Return the best member of `record`; None only if all are excluded."""

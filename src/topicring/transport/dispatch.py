@@ -4,6 +4,7 @@ import asyncio
 import functools
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from types import NoneType
 from typing import Any, Protocol
 
 import msgspec
@@ -39,7 +40,7 @@ class _Registration:
     decode_request: Callable[[Body], Any]
     handler: Callable[[Any, Sender], Any]
     # The type of the last result that was no awaitable. Comparing it is cheaper than `hasattr`.
-    reply_type: type = type(None)
+    reply_type: type = NoneType
     running: dict[asyncio.Future[Any], None] = field(default_factory=dict)
 
 
