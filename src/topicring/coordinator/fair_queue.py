@@ -11,6 +11,7 @@ import itertools
 import math
 from collections.abc import Callable
 
+import msgspec
 import xxhash
 
 from topicring.model.errors import OverloadedError
@@ -72,17 +73,14 @@ class Flow:
         self.wide_search_slots = WideSearchSlots()
 
 
-class Ticket:
+class Ticket(msgspec.Struct, eq=False):
     """An admitted request. It may run once it is not queued."""
 
-    __slots__ = ("cost", "flow", "is_queued", "queue", "waiter")
-
-    def __init__(self, queue: "FairQueue", flow: Flow, cost: int) -> None:
-        self.queue = queue
-        self.flow = flow
-        self.cost = cost
-        self.is_queued = False
-        self.waiter: asyncio.Future[None] | None = None
+    queue: "FairQueue"
+    flow: Flow
+    cost: int
+    is_queued: bool = False
+    waiter: asyncio.Future[None] | None = None
 
     async def wait_for_turn(self, request_timeout: float) -> None:
         """Raise OverloadedError if the request is still queued after half of its timeout."""

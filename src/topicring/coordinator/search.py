@@ -83,10 +83,9 @@ class SearchPlan(Coverage):
             fanout.attempts = []
 
         def finish_search(outcome: Outcome) -> None:
-            if isinstance(outcome, Exception):
-                callback(outcome)
-            else:
-                callback(self._conclude_search(fanout, outcome))
+            callback(
+                self._conclude_search(fanout, outcome) if isinstance(outcome, list) else outcome
+            )
 
         return fanout.start(finish_search)
 

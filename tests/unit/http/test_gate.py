@@ -10,6 +10,7 @@ import pytest
 from topicring.coordinator.admission import Admission, RequestClass, estimate_read
 from topicring.model.errors import OverloadedError
 from topicring.server.http.clients import ClientResolver
+from topicring.server.http.parsing import RequestParser
 
 BODY = b'{"vector": [0, 0, 0], "k": 500}'
 
@@ -102,3 +103,36 @@ def test_client_is_its_valid_token_or_else_its_address(server, admissions):
     clients = [client for client, _ in admissions]
     assert clients == [clients[0], clients[0], "127.0.0.1/32"] and clients[0] != clients[2]
     assert get_admitted_cost(server) == 0
+
+
+def test_repeated_head_skips_the_parser_and_changes_no_response(server, monkeypatch):
+    """Only the length may differ. Anything else, also split or pipelined input, is parsed."""
+    parsed, feed_data = [], RequestParser.feed_data
+    monkeypatch.setattr(
+        RequestParser, "feed_data", lambda *args: (parsed.append(args[1]), feed_data(*args))
+    )
+    path, other_body = "/v1/query?timeout_ms=%31000", b'{"vector":\r\n\r\n[1, 2, 3]}'
+    requests = [
+        (build_request(path=path), 200, True),
+        (build_request(other_body, path=path), 200, False),
+        (build_request(b'{"k": 0}', path=path), 400, False),
+        (build_request(b" " * 70_000 + BODY, path=path)[:-1], None, True),
+        (b"}", 200, True),
+        (build_request(path=path), 200, True),
+        (build_request(path=path) + build_request(b"{}", path=path)[:-1], 200, True),
+        (b"}", 400, True),
+        (build_request(path=path), 200, True),
+        (build_request(path="/v1/query?timeout_ms=0"), 400, True),
+        (build_request(headers="Content-Encoding: gzip\r\n", path=path), 415, True),
+    ]
+    with socket.create_connection(("127.0.0.1", int(server.url.rpartition(":")[2]))) as client:
+        for request, expected_status, is_parsed in requests:
+            parsed.clear()
+            if expected_status is None:
+                client.sendall(request)
+                continue
+            assert (fetch_response(client, request)[0], bool(parsed)) == (
+                expected_status,
+                is_parsed,
+            )
+    assert max(server.coordinator.timeouts) <= 1.0

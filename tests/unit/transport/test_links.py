@@ -18,6 +18,7 @@ from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.transport.channel import MAX_BACKOFF
 from topicring.transport.frames import FINISH
 from topicring.transport.hello import DuplicateNameError, IncompatiblePeerError
+from topicring.transport.link import Link
 from topicring.transport.pool import CONNECT_TIMEOUT, IDLE_TIMEOUT, SWEEP_INTERVAL
 
 
@@ -162,16 +163,14 @@ async def test_simultaneous_dials_converge_on_one_link(fabric, a, b):
 async def test_call_that_races_with_an_idle_close_succeeds(fabric, a, b):
     async def wait_for_frame(kind):
         is_sent = asyncio.Event()
-        for connection in [*a.network.connections, *b.network.connections]:
-            receiver = connection._receiver
 
-            def observe_frame(frame, handle_frame=receiver.handle_frame):
-                handle_frame(frame)
-                if frame[0] == kind:
-                    is_sent.set()
+        def observe_frame(link, frame, handle_frame=Link.handle_frame):
+            handle_frame(link, frame)
+            if frame[0] == kind:
+                is_sent.set()
 
-            receiver.handle_frame = observe_frame
-        await is_sent.wait()
+        with mock.patch.object(Link, "handle_frame", observe_frame):
+            await is_sent.wait()
 
     await a.call(b)
     await wait_for_frame(FINISH)

@@ -10,11 +10,13 @@ from collections import OrderedDict, deque
 from collections.abc import Callable
 from typing import cast
 
+import msgspec
+
 from topicring.model.api import MAX_BODY_BYTES
 from topicring.model.connection_id import compute_connection_id
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.tasks import Signal
-from topicring.server.http.parsing import Request, RequestParser
+from topicring.server.http.parsing import HEAD_END, Request, RequestParser, build_head_template
 from topicring.server.http.responses import Response, build_error_response, format_head
 from topicring.server.http.tcp_state import StallClock, has_unread_input, measure_receive_age
 from topicring.server.http.tls import TlsTransport
@@ -43,6 +45,14 @@ MAX_REFUSALS_PER_ITERATION = 32
 MAX_REFUSAL_DELAY = 0.25  # An older one is sent beyond that limit.
 
 
+class _KnownHead(msgspec.Struct):
+    """The head of a connection's last request. A client usually repeats it with another length."""
+
+    template: bytes
+    request: Request
+    start_request: Callable[[bytes], None]  # Takes the body.
+
+
 class Connection(asyncio.Protocol):
     """Passes each request to the manager's handler, which must send exactly one response.
 
@@ -60,6 +70,8 @@ class Connection(asyncio.Protocol):
         self._parser = RequestParser()
         self._unparsed = b""
         self._last_bytes = b""  # The end of the input so far.
+        self._sole_input = b""  # While it is parsed: input that found the connection idle.
+        self._known_head: _KnownHead | None = None  # Only while all input has been parsed.
         self._has_backlog = False  # Input has waited since reading paused for an earlier request.
         self._request: Request | None = None  # Started, and not yet answered.
         self._idle_since = self._loop.time()
@@ -73,10 +85,21 @@ class Connection(asyncio.Protocol):
         self._stall_timer: asyncio.TimerHandle | None = None  # Set while writing is paused.
         self._progress = Signal()
 
+    def remember_head(self, request: Request, start_request: Callable[[bytes], None]) -> None:
+        """Pass the body of the next request to `start_request`, if it repeats this head.
+
+        Call it before the body of the complete `request` is taken. Not for a write, whose age the
+        general parser bounds.
+        """
+        template = build_head_template(self._sole_input, request)
+        if template is not None and request.is_keep_alive and self._is_input_parsed():
+            self._known_head = _KnownHead(template, request, start_request)
+
     def send_response(self, request: Request, response: Response) -> None:
-        if not self.transport.is_closing():
+        transport = self.transport
+        if not transport.is_closing():
             head = self._format_head(request, response)
-            self.transport.write(head if request.method == "HEAD" else head + response.body)
+            transport.write(head if request.method == "HEAD" else head + response.body)
         self._finish_request(request)
 
     async def stream_response(self, request: Request, response: Response) -> None:
@@ -151,6 +174,7 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._is_closing, self._is_flushing = True, False
+        self._known_head = None  # Breaks the reference cycle.
         self._idle_timer.cancel()
         self._parser.close()
         self._manager.remove_connection(self)
@@ -159,14 +183,25 @@ class Connection(asyncio.Protocol):
         self.resume_writing()
 
     def data_received(self, data: bytes) -> None:
-        if not self._is_closing:
-            if self._has_backlog:
-                self._has_backlog = has_unread_input(self.transport)
-            else:
-                self._parser.input_time = self._manager.stall_clock.get_input_time()
-            self._last_bytes = data[-5:]
-            self._unparsed += data
-            self._advance_requests()
+        if self._is_closing:
+            return
+        if (known := self._known_head) is not None and self._request is None:
+            head, _, body = data.partition(HEAD_END)
+            if body and head == known.template % len(body):
+                self._request, start_request = known.request, known.start_request
+                self._manager.connections.move_to_end(self)
+                start_request(body)
+                return
+        if self._has_backlog:
+            self._has_backlog = has_unread_input(self.transport)
+        else:
+            self._parser.input_time = self._manager.stall_clock.get_input_time()
+        if self._request is None and self._is_input_parsed():
+            self._sole_input = data
+        self._known_head, self._last_bytes = None, data[-5:]
+        self._unparsed += data
+        self._advance_requests()
+        self._sole_input = b""
 
     def eof_received(self) -> bool:
         """A client that has only ended its input gets its responses."""
@@ -178,6 +213,7 @@ class Connection(asyncio.Protocol):
         return True
 
     def pause_writing(self) -> None:
+        self._known_head = None  # The next request must wait until the client reads.
         self._check_progress(None)
 
     def resume_writing(self) -> None:
@@ -236,9 +272,13 @@ class Connection(asyncio.Protocol):
         if not self.transport.is_closing():
             (self.transport.pause_reading if is_paused else self.transport.resume_reading)()
 
-    def _may_have_later_input(self, request: Request) -> bool:
+    def _is_input_parsed(self) -> bool:
+        """Return whether no byte follows the requests that have started."""
         parser = self._parser
-        if parser.requests or parser.is_in_message or parser.failure or self._unparsed:
+        return not (parser.requests or parser.is_in_message or parser.failure or self._unparsed)
+
+    def _may_have_later_input(self, request: Request) -> bool:
+        if not self._is_input_parsed():
             return True
         # The parser skips empty lines between requests.
         line_end_bytes = len(self._last_bytes) - len(self._last_bytes.rstrip(b"\r\n"))

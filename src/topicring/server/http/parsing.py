@@ -1,6 +1,7 @@
 """Turns one connection's bytes into requests. llhttp, through httptools, does the framing."""
 
 import functools
+import re
 from collections import deque
 from urllib.parse import parse_qsl, unquote, urlsplit
 
@@ -12,6 +13,9 @@ MAX_HEADER_COUNT = 64
 # Of consecutive bytes that are no body: a request's head, or a chunk's extensions and trailers.
 MAX_HEAD_BYTES = 512 << 10
 _CACHED_TARGET_COUNT = 64
+HEAD_END = b"\r\n\r\n"
+_MAX_TEMPLATE_BYTES = 2048
+_CONTENT_LENGTH_PATTERN = re.compile(rb"(?i)(\r\ncontent-length: )\d+(?=\r\n|$)")
 
 QueryString = tuple[tuple[str, str], ...]
 
@@ -132,6 +136,19 @@ class RequestParser:
     def _fail_parsing(self, reason: str) -> None:
         self.failure = reason
         raise ValueError(reason)  # Only an exception stops the parser.
+
+
+def build_head_template(data: bytes, request: Request) -> bytes | None:
+    """Return the head of `request` with `%d` as its length, if `data` was exactly that request.
+
+    llhttp would accept the same head again with any other length, and give the same fields.
+    """
+    head, _, body = data.partition(HEAD_END)
+    if len(head) > _MAX_TEMPLATE_BYTES or not body or body != request.body:
+        return None
+    template, count = _CONTENT_LENGTH_PATTERN.subn(rb"\1%d", head.replace(b"%", b"%%"))
+    is_sized = request.headers.get(b"content-length") == b"%d" % len(body)
+    return template if count == 1 and is_sized and template % len(body) == head else None
 
 
 @functools.lru_cache(_CACHED_TARGET_COUNT)

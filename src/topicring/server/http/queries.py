@@ -18,7 +18,7 @@ from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import parse_id
 from topicring.model.errors import InvalidRequestError, TooLargeError, TopicringError
 from topicring.model.filters import MAX_FILTER_BYTES, Filter, compile_filter
-from topicring.model.json_text import parse_exact_number
+from topicring.model.json_text import check_unique_keys, parse_exact_number
 from topicring.model.manifest import Manifest
 from topicring.model.query import ClientQuery
 from topicring.model.vectors import encode_vector
@@ -44,6 +44,7 @@ TEXT_COST = 5_000  # Of a few words. It rises until the model's limit of tokens.
 MAX_TEXT_COST = 50_000
 TEXT_COST_PER_BYTE = 40
 PLAIN_QUERY_BYTES = 2048
+BYTES_PER_COORDINATE = 24
 PARSED_BYTES_PER_COST = 10
 # Every range may receive all of a batch's different filters.
 MAX_BATCH_FILTER_BYTES = 2 * MAX_FILTER_BYTES
@@ -184,6 +185,7 @@ class QueryHandlers:
         self._coordinator = coordinator
         self._metrics = metrics
         self._fetch_row = fetch_row
+        self._max_plain_bytes = PLAIN_QUERY_BYTES + BYTES_PER_COORDINATE * manifest.dimensions
         self._embedder = TextEmbedder(manifest)
 
     def list_operations(self) -> list[Operation]:
@@ -196,6 +198,7 @@ class QueryHandlers:
                 response_type=api.QueryResponse,
                 request_type=api.QueryRequest,
                 estimate_demand=_estimate_query,
+                decode_body=self._decode_query,
                 try_start=self._try_start_query,
             ),
             create_operation(
@@ -209,17 +212,30 @@ class QueryHandlers:
             ),
         ]
 
+    def _decode_query(self, call: RoutedRequest) -> Demand | None:
+        """Decoding a short body costs no more than estimating it. An invalid one is estimated."""
+        if len(call.body) > self._max_plain_bytes:
+            return None
+        try:
+            request = _QUERY_DECODER.decode(call.body)
+            check_unique_keys(str(call.body, "utf-8"))
+        except (ValueError, RecursionError):
+            return None
+        call.decoded_body = request
+        is_plain = request.text is None and not request.has_options()
+        return estimate_read(request.k) if is_plain else None
+
     def _try_start_query(self, call: RoutedRequest, finish_call: CallFinisher) -> bool:
         """Leave to `_answer_query` only a query that must wait for its vector."""
-        request = decode_body(_QUERY_DECODER, call.body)
+        request = call.decoded_body or decode_body(_QUERY_DECODER, call.body)
         if request.vector is None or request.like is not None or request.text is not None:
             return False
 
         def finish_query(answer: QueryAnswer | Exception) -> None:
-            if isinstance(answer, Exception):
-                finish_call(call, answer)
-            else:
+            if isinstance(answer, QueryAnswer):
                 finish_call(call, Response(self._encode_answer(request, answer)))
+            else:
+                finish_call(call, answer)
 
         vector = encode_vector(request.vector, self._manifest.dimensions, self._manifest.metric)
         query = _build_query(
@@ -230,7 +246,7 @@ class QueryHandlers:
 
     async def _answer_query(self, call: RoutedRequest) -> Response:
         """Return the exact k nearest descriptors that qualify."""
-        request = decode_body(_QUERY_DECODER, call.body)
+        request = call.decoded_body or decode_body(_QUERY_DECODER, call.body)
         query = await self._prepare_query(request, call, _FilterCompiler())
         answer = await self._coordinator.query(query, call.get_timeout(), call.ticket)
         return Response(self._encode_answer(request, answer))

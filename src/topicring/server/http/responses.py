@@ -37,29 +37,28 @@ def format_head(
     response: Response, version: str, is_keep_alive: bool, connection_id: str = ""
 ) -> bytes:
     """Return the status line and the headers. `version` is the request's."""
-    head = _format_fixed_fields(response.status, response.headers, version, is_keep_alive)
-    if connection_id:
-        head += f"{CONNECTION_ID_HEADER}: {connection_id}\r\n".encode()
-    date = _format_date(int(time.time()))
-    if response.status == 204:
-        return b"%bDate: %b\r\n\r\n" % (head, date)
-    return b"%bDate: %b\r\nContent-Length: %d\r\n\r\n" % (head, date, len(response.body))
+    now, status = int(time.time()), response.status
+    head = _format_fields(status, response.headers, version, is_keep_alive, now // 60)
+    id_field = f"{CONNECTION_ID_HEADER}: {connection_id}\r\n".encode() if connection_id else b""
+    if status == 204:
+        return b"%b%02d GMT\r\n%b\r\n" % (head, now % 60, id_field)
+    fields = head, now % 60, id_field, len(response.body)
+    return b"%b%02d GMT\r\n%bContent-Length: %d\r\n\r\n" % fields
 
 
 @functools.lru_cache(maxsize=64)
-def _format_fixed_fields(status: int, headers: Headers, version: str, is_keep_alive: bool) -> bytes:
+def _format_fields(
+    status: int, headers: Headers, version: str, is_keep_alive: bool, unix_minute: int
+) -> bytes:
+    """Return the head up to the seconds of its date."""
     if not is_keep_alive:
         headers += (("Connection", "close"),)
     elif version == "1.0":
         headers += (("Connection", "keep-alive"),)
     fields = "".join(f"{name}: {value}\r\n" for name, value in headers)
     version = "1.0" if version == "1.0" else "1.1"
-    return f"HTTP/{version} {status} {HTTPStatus(status).phrase}\r\n{fields}".encode()
-
-
-@functools.lru_cache(maxsize=2)
-def _format_date(unix_time: int) -> bytes:
-    return format_date_time(unix_time).encode()
+    date = format_date_time(60 * unix_minute).removesuffix("00 GMT")
+    return f"HTTP/{version} {status} {HTTPStatus(status).phrase}\r\n{fields}Date: {date}".encode()
 
 
 def build_error_response(error: TopicringError) -> Response:

@@ -2,7 +2,7 @@
 
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -37,7 +37,9 @@ class RoutedRequest(msgspec.Struct, gc=False):
     body: Body = b""
     claims: Claims | None = None
     request_id: bytes = b""  # Empty for a read.
+    client: str = ""  # For its fair share: a token id or an address.
     ticket: Ticket | None = None
+    decoded_body: Any = None  # Set if `Operation.decode_body` has decoded it.
 
     def is_abandoned(self) -> bool:
         return has_client_closed(self.connection.transport)
@@ -45,7 +47,7 @@ class RoutedRequest(msgspec.Struct, gc=False):
     def get_timeout(self) -> float:
         """Return the seconds that remain of `timeout_ms`. Only a write's can be 0 or less."""
         remaining = self.deadline - self.runtime.get_time()
-        return remaining if self.request_id else max(remaining, 0.001)
+        return remaining if remaining > 0.001 or self.request_id else 0.001
 
     def get_claims(self) -> Claims:
         if self.claims is None:
@@ -73,6 +75,8 @@ class Operation:
     max_body_bytes: int = MAX_ITEM_BYTES
     # Without one, the operation skips admission, so that an overloaded peer can be inspected.
     estimate_demand: DemandEstimator | None = None
+    # Decodes an ordinary body, and returns its demand. None leaves both to the other functions.
+    decode_body: Callable[[RoutedRequest], Demand | None] | None = None
     # Answers a call by callback, which saves a task. It returns False to leave it to `handler`.
     try_start: Callable[[RoutedRequest, CallFinisher], bool] | None = None
 

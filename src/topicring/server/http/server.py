@@ -26,6 +26,7 @@ from topicring.model.topic_space import check_topic_space
 from topicring.runtime.tasks import TaskSet
 from topicring.server.http.bodies import (
     SMALL_BODY_BYTES,
+    Body,
     TransferBudget,
     check_body_encoding,
     check_body_size,
@@ -121,18 +122,32 @@ class HttpServer:
         )
         try:
             self._read_head(call)
-            if request.is_complete:
-                call.body, request.body = request.body, bytearray()
-                check_body_size(len(call.body), operation.max_body_bytes)
-                self._admit_call(call, call.start_time)
-                is_queued = call.ticket is not None and call.ticket.is_queued
-                start = None if is_queued else operation.try_start
-                if start is not None and start(call, self._finish_call):
-                    return
+        except Exception as error:
+            self._finish_call(call, error)
+            return
+        if not request.is_complete:
+            self._tasks.spawn(self._run_call(call))
+            return
+        if operation.try_start is not None:
+            connection.remember_head(request, functools.partial(self._start_call, call))
+        body, request.body = request.body, bytearray()
+        self._start_call(call, body)
+
+    def _start_call(self, routed_head: RoutedRequest, body: Body) -> None:
+        """`routed_head` stays unchanged, because later requests may repeat it."""
+        call, operation = routed_head.__copy__(), routed_head.operation  # type: ignore[attr-defined]
+        call.start_time, call.body = self._runtime.get_time(), body
+        try:
+            if len(body) > operation.max_body_bytes:
+                check_body_size(len(body), operation.max_body_bytes)
+            self._admit_call(call, call.start_time)
+            try_start = operation.try_start
+            if try_start and not call.ticket.is_queued and try_start(call, self._finish_call):
+                return
         except OverloadedError as error:
             response = self._prepare_response(call, error)
             self._record_response(call, response)
-            self._connections.schedule_refusal(connection, request, response)
+            self._connections.schedule_refusal(call.connection, call.request, response)
         except Exception as error:
             self._finish_call(call, error)
         else:
@@ -151,19 +166,19 @@ class HttpServer:
                 check_topic_space(self._manifest, parameters["topic_space"])
         if operation.request_type and b"content-encoding" in request.headers:
             check_body_encoding(request)
+        call.full_timeout, call.client = call.timeout, self._identify_client(call)
 
     def _admit_call(self, call: RoutedRequest, now: float) -> None:
         operation = call.operation
         if (
-            call.body
-            and not operation.request_type
+            not operation.request_type
+            and call.body
             and bytes(call.body).strip() not in _EMPTY_BODIES
         ):
             raise InvalidRequestError(
                 f"{operation.method} {operation.path} takes no body, got {len(call.body)} bytes; "
                 "send its parameters in the query string"
             )
-        call.full_timeout = call.timeout
         # It may have waited in the socket while this process was paused or saturated.
         if call.request_id:
             call.timeout -= call.connection.measure_request_age(call.request)
@@ -173,8 +188,10 @@ class HttpServer:
         if operation.estimate_demand:
             if call.timeout <= 0 and not call.request_id:
                 raise OverloadedError("the request's timeout passed before this peer could read it")
-            demand = operation.estimate_demand(len(call.body), call.body, call.parameters)
-            call.ticket = self._admission.admit_request(self._identify_client(call), demand, now)
+            decode_body = operation.decode_body
+            if decode_body is None or (demand := decode_body(call)) is None:
+                demand = operation.estimate_demand(len(call.body), call.body, call.parameters)
+            call.ticket = self._admission.admit_request(call.client, demand, now)
 
     async def _run_call(self, call: RoutedRequest) -> None:
         try:
@@ -187,7 +204,7 @@ class HttpServer:
                 await self._wait_for_revocations(call)
                 self._verify_token(call)  # It may have been revoked since the head arrived.
             if pacer := self._pacers.get(call.operation.name):
-                response = await pacer.run_call(call, self._identify_client(call))
+                response = await pacer.run_call(call, call.client)
             else:
                 response = await call.operation.handler(call)
             self._finish_call(call, response)
@@ -202,8 +219,7 @@ class HttpServer:
         # Refuse before the transfer, but hold no admission during it: the client sets its pace.
         if operation.estimate_demand:
             demand = operation.estimate_demand(declared_bytes, b"", {})
-            client = self._identify_client(call)
-            self._admission.check_limits(client, demand, self._runtime.get_time())
+            self._admission.check_limits(call.client, demand, self._runtime.get_time())
         max_bytes = operation.max_body_bytes
         call.body = await receive_body(call.connection, request, max_bytes, self._budget)
 
