@@ -15,8 +15,8 @@ from numba.core import caching
 
 F = TypeVar("F", bound=Callable[..., Any])
 
-# Every kernel, and every constant that a kernel reads, is in one of these.
-_KERNEL_PACKAGES = ("curve", "model", "index")
+# Every kernel, and every constant that a kernel reads, is directly in one of these.
+_KERNEL_PACKAGES = ("curve", "model", "index", "index/search")
 _DIGEST_BYTES = hashlib.sha256().digest_size
 # Set it to check the arguments of bound kernels, as the tests do. It is off by default because a
 # check costs more than the dispatch that binding saves. See journal/safety-net.md.
@@ -175,8 +175,8 @@ class _PackageStamp:
     @functools.cache
     def get_source_stamp() -> bytes:
         root = Path(__file__).parent.parent
-        paths = sorted(path for name in _KERNEL_PACKAGES for path in (root / name).rglob("*.py"))
-        sources = (path.read_bytes() for path in paths)
+        paths = sorted(path for name in _KERNEL_PACKAGES for path in (root / name).iterdir())
+        sources = (path.read_bytes() for path in paths if path.suffix == ".py")
         return hashlib.sha256(b"".join(sources)).digest()
 
 

@@ -27,7 +27,7 @@ def package(tmp_path, monkeypatch):
     package = tmp_path / "topicring" / "curve"
     package.mkdir(parents=True)
     (package.parent / "__init__.py").touch()
-    for name in ("model", "index"):
+    for name in ("model", "index", "index/search"):
         (package.parent / name).mkdir()
     shutil.copy(jit.__file__, package)
     (package / "caller.py").write_text(CALLER)
