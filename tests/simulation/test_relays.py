@@ -2,7 +2,6 @@
 
 import asyncio
 
-from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.health_steps import get_voters, register_batch
 from tests.support.simulation.interface import Shaper
 from tests.support.simulation.network import Partition
@@ -34,7 +33,6 @@ def test_requests_avoid_a_partner_that_reaches_only_its_own_region():
     run_scenario(scenario, script=cut_routes)
 
 
-@mark_open_bug("a relay's link that makes slow progress does not count as stalled")
 @define_script_test(5, 5)
 async def test_batch_is_acknowledged_whichever_follower_has_a_slow_downlink(controller):
     await asyncio.sleep(LINK_IDLE_DURATION)
@@ -45,5 +43,4 @@ async def test_batch_is_acknowledged_whichever_follower_has_a_slow_downlink(cont
             # Over the slow link, the transfer takes 20 s, which is twice the timeout.
             results.append(await register_batch(controller, entry, row_count=400))
         await asyncio.sleep(30.0)
-    assert results.count(False) <= 1  # Only the follower that relays for `entry` matters.
-    assert all(results), f"open bug: {results}"
+    assert all(results)

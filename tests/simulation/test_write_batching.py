@@ -8,7 +8,7 @@ from topicring.runtime.overload import TARGET_LAG, OverloadMonitor
 
 
 @define_script_test(5, 5)
-async def test_writes_share_appends_only_while_the_leader_lags(controller):
+async def test_sparse_writes_share_appends_only_while_the_leader_lags(controller):
     leader, follower, *_ = controller.get_voters(controller.get_group_ids()[0])
 
     async def send_deletion(delay):
@@ -18,10 +18,10 @@ async def test_writes_share_appends_only_while_the_leader_lags(controller):
     async def count_appends():
         machine = follower.replica.machine
         with mock.patch.object(machine, "track_entries", wraps=machine.track_entries) as tracker:
-            replies = await asyncio.gather(*(send_deletion(0.02 * step) for step in range(1, 11)))
-        assert [reply.outcomes for reply in replies] == [bytes([RowOutcome.ABSENT])] * 10
+            replies = await asyncio.gather(*(send_deletion(0.03 * step) for step in range(1, 41)))
+        assert [reply.outcomes for reply in replies] == [bytes([RowOutcome.ABSENT])] * 40
         return tracker.call_count
 
-    assert await count_appends() == 10
+    assert await count_appends() == 40
     with mock.patch.object(OverloadMonitor, "sustained_lag", TARGET_LAG):
-        assert await count_appends() == 3  # The period is a quarter of the 0.5 s timeout.
+        assert await count_appends() == 8  # The period is a quarter of the 0.5 s timeout.

@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
 from topicring.coordinator.leader_locator import LeaderLocator
 from topicring.coordinator.source_markers import find_withdrawn_keys
-from topicring.curve.interval import Interval, increment_key
+from topicring.curve.interval import KEY_BYTES, Interval, increment_key
 from topicring.gossip.range_map import Route
 from topicring.model.batch import DescriptorBatch
 from topicring.model.clocks import MAX_CLOCK_OFFSET
@@ -38,6 +38,7 @@ from topicring.model.request_id import get_issue_time
 from topicring.model.ring import GroupId, PeerInfo
 from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.protocol.replica_messages import (
+    CONGESTION_MESSAGE,
     MAX_DELETED_KEYS,
     MAX_WRITE_BYTES,
     NO_PUBLISHER,
@@ -62,10 +63,15 @@ AbandonmentCheck = Callable[[], bool] | None
 
 MAX_CONCURRENT_CHUNKS = 16
 CHUNK_SPACING = 0.002  # Sending the first chunks in one loop iteration would delay queries.
-# An attempt with this many rows waits until earlier ones have left this peer. No attempt of a
-# request with this many is repeated, which would multiply an overload, unless a link stalls or
-# the leader changes.
+# A request with fewer rows is interactive, and is treated like a single write. No attempt of a bulk
+# request is repeated, which would multiply an overload, unless a link stalls or the leader changes.
+MIN_BULK_ROWS = 10
+# An attempt with this many rows waits until earlier ones have left this peer.
 MIN_LARGE_ROWS = 64
+# For this many bytes, a link to the leader is dialed: a relay's link may be slow, and the handshake
+# costs less than the second transfer.
+MIN_DIRECT_BYTES = 128 << 10
+DIAL_TIMEOUT = 1.0
 LEADER_CHECK_INTERVAL = 0.5
 BACKLOG_POLL_INTERVAL = 0.005
 FIRST_ATTEMPT_TIMEOUT = 2.5
@@ -129,6 +135,7 @@ async def register_rows(
         return Registration(request_id, batch.take(order[rows.start : rows.stop]).encode())
 
     write = _RoutedWrite(context, ascending, encode_rows, timeout, is_abandoned, full_timeout)
+    write.mean_row_bytes = batch.byte_count // max(len(batch), 1)
     await write.run_registration(batch, request_id, batch.find_cuts(MAX_WRITE_BYTES, order))
     return [write.results[ascending[rank]] for rank in ranks.tolist()]
 
@@ -196,6 +203,7 @@ class _RoutedWrite:
         self.encode_rows = encode_rows
         self.results: dict[bytes, RowResult] = {}
         self.read_positions: Mapping[bytes, LogPosition] | None = None
+        self.mean_row_bytes = KEY_BYTES
         self.is_ordered_by_issue_time = False
         self.withdrawn_keys: set[bytes] = set()
         self.full_timeout = full_timeout or timeout
@@ -203,7 +211,7 @@ class _RoutedWrite:
         self.deadline = context.runtime.get_time() + timeout
         self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, max(timeout, 0) / 4)
         self.batching_period = (
-            _compute_bulk_batching_period(context, len(keys)) if len(keys) > 1 else 0.0
+            _compute_bulk_batching_period(context, len(keys)) if len(keys) >= MIN_BULK_ROWS else 0.0
         )
 
     async def run_registration(
@@ -269,6 +277,7 @@ class _SpanWrite:
         self._may_be_written = may_be_written
         self._locator = LeaderLocator(write.context)
         self._attempt_timeout = FIRST_ATTEMPT_TIMEOUT + ATTEMPT_TIMEOUT_PER_ROW * len(rows)
+        self._dial_deadline: float | None = None
         self._leader_clock_offset: float | None = None
         self._error_type: type[TopicringError] = UnavailableError
         self._failure = _UNSENT_MESSAGE
@@ -289,6 +298,9 @@ class _SpanWrite:
             elif self._locator.is_group_down(route.record):
                 self._failure = "no member of its group accepts a connection"
                 break
+            elif self._awaits_dial(route.record.get_leader()):
+                await asyncio.sleep(BACKLOG_POLL_INTERVAL)
+                continue
             elif peer := self._locator.choose_peer(route.record):
                 if len(self._rows) >= MIN_LARGE_ROWS and context.endpoint.has_backlog(peer):
                     # On a slow link, heartbeats and queries would wait behind the whole queue.
@@ -314,6 +326,20 @@ class _SpanWrite:
             await asyncio.sleep(min(backoff, self._get_remaining_time()))
         self._fail_rows()
 
+    def _awaits_dial(self, leader: PeerInfo | None) -> bool:
+        """Dial `leader` if the rows are too large for a relay. Return whether to wait for that."""
+        endpoint = self._context.endpoint
+        is_large = len(self._rows) * self._write.mean_row_bytes >= MIN_DIRECT_BYTES
+        if not (is_large and leader) or endpoint.is_connected(leader):
+            return False
+        now = self._context.runtime.get_time()
+        if self._dial_deadline is None:
+            self._dial_deadline = now + min(DIAL_TIMEOUT, self._get_remaining_time() / 4)
+        if now >= self._dial_deadline or endpoint.is_suspected(leader):
+            return False
+        endpoint.start_dial(leader)
+        return True
+
     def _can_retry_immediately(self, retry_count: int) -> bool:
         if self._context.breakers.is_isolated():
             return False
@@ -329,7 +355,7 @@ class _SpanWrite:
         # Read first, so that a pause between the two readings cannot extend the deadline.
         leader_time = _get_wall_time(self._context) + clock_offset
         timeout = self._get_remaining_time()
-        if len(self._write.keys) < MIN_LARGE_ROWS:
+        if len(self._write.keys) < MIN_BULK_ROWS:
             timeout = min(timeout, self._attempt_timeout)
         request = WriteRequest(
             self._write.encode_rows(self._rows),
@@ -344,7 +370,7 @@ class _SpanWrite:
         method, request = build_write_call(request, condition)
         try:
             call = self._context.endpoint.call(peer, method, request, timeout)
-            if len(self._rows) >= MIN_LARGE_ROWS and peer == self._find_leader():
+            if self._write.batching_period and peer == self._find_leader():
                 await self._wait_while_leading(peer, call)
             reply = await call
             if isinstance(reply, WriteReply):
@@ -355,13 +381,17 @@ class _SpanWrite:
                 return True
         except TopicringError as error:
             self._record_failure(peer, error)
-            if is_final := isinstance(error, _FINAL_REFUSALS):
+            # A retry would have less time, and would send the rows again to a congested leader.
+            is_refused = str(error) == CONGESTION_MESSAGE and not self._may_be_written
+            if is_final := is_refused or isinstance(error, _FINAL_REFUSALS):
                 self._fail_rows()
             return is_final
         if isinstance(reply, DeadlinePassed):
             self._leader_clock_offset = reply.wall_time - _get_wall_time(self._context)
-            self._failure = f"{peer.name}: the write reached the leader after its deadline"
             self._locator.record_redirect(peer, peer)
+            if self._error_type is OverloadedError:
+                return False  # That refusal has used up the time, and remains the cause.
+            self._failure = f"{peer.name}: the write reached the leader after its deadline"
         else:
             if self._failure == _UNSENT_MESSAGE:
                 self._failure = "no leader was reached before the deadline"

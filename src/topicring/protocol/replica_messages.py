@@ -268,6 +268,10 @@ class DeadlinePassed(msgspec.Struct, array_like=True, tag=2, gc=False):
     wall_time: float
 
 
+# The message of the only `OverloadedError` after which a coordinator makes no further attempt. An
+# error code of its own would be an unknown outcome to release 0.5.0.
+CONGESTION_MESSAGE = "the range gets more writes than it can commit before this one's deadline"
+
 WriteResult = WriteReply | DeadlinePassed | Redirect
 
 SEARCH: Method[SearchRequest, SearchReply | Redirect] = Method(

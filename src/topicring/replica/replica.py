@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.ring import COPY_COUNT, HandoffSummary, RangeLoad, RangeRecord
@@ -23,22 +24,24 @@ from topicring.replica.meter import RateMeter
 from topicring.replica.space import SpaceMonitor
 from topicring.replica.state.machine import RangeMachine
 from topicring.replica.state.range_state import RangeState
-from topicring.replica.writes.pacing import (
-    MIN_PACED_QUERY_RATE,
-    BulkPacer,
-    GrowthLimiter,
-    WriteBatcher,
-)
+from topicring.replica.writes.batching import WriteBatcher
+from topicring.replica.writes.pacing import MIN_PACED_QUERY_RATE
+from topicring.replica.writes.queue import WriteQueue
 from topicring.replica.writes.record_limits import RecordLimiter
 from topicring.runtime.tasks import Signal, TaskSet
 from topicring.storage.disk import StoredReplica
-from topicring.transport.calls import fail_future
+from topicring.transport.calls import fail_future, resolve_future
 
 MAINTENANCE_PERIOD = 4.0
 WRITE_SAMPLE_SIZE = 256
 # An entry that is pending for longer probably waits for the lease of a failed member to expire.
 COMMIT_WAIT_TIMEOUT = 0.25
 MIN_SHARED_PROPOSAL_BYTES = 64 << 10
+
+
+class AppendedWrite(NamedTuple):
+    message: Registration | Deletion
+    result: asyncio.Future[object]
 
 
 class Replica:
@@ -68,10 +71,13 @@ class Replica:
         self.is_closed = False
         self._on_failure = on_failure
         self.search_meter = RateMeter(context.runtime.get_time())
-        self.growth_limiter = GrowthLimiter(context.runtime)
+        self.is_growth_limited = False  # The range awaits several splits.
         self.record_limiter = RecordLimiter(context.runtime)
-        self.bulk_pacer = BulkPacer(context.runtime)
-        self.write_batcher = WriteBatcher(context.runtime)
+        self.small_batcher = WriteBatcher(context.runtime.get_time)
+        self.bulk_batcher = WriteBatcher(context.runtime.get_time)
+        self.write_queue = WriteQueue(context.runtime.get_time, self.log.has_lagging_member)
+        # The uncommitted writes that this member has appended whole, by request key and row keys.
+        self.appended_writes: dict[tuple[bytes, bytes], AppendedWrite] = {}
         self.write_meter = RateMeter(context.runtime.get_time())
         # One key of each recent write that this member led: where to cut a write-hot range.
         self.written_key_sample: deque[bytes] = deque(maxlen=WRITE_SAMPLE_SIZE)
@@ -113,15 +119,15 @@ class Replica:
         """Return the result of `command` once it is applied and on 3 disks. None is a barrier."""
         encoded = encode_command(command) if command else b""
         is_write = isinstance(command, (TimedWrite, Registration, Deletion))
-        if len(encoded) >= MIN_SHARED_PROPOSAL_BYTES:
-            return await self._share_proposal(encoded, is_write, timeout)
         is_deferrable = command is None or isinstance(command, HistoryCommand)
-        result = self.log.submit_command(encoded, is_write, is_deferrable)
-        timer = asyncio.get_running_loop().call_later(timeout, _expire_proposal, result, timeout)
-        try:
-            return await result
-        finally:
-            timer.cancel()
+        if len(encoded) < MIN_SHARED_PROPOSAL_BYTES:
+            result = self.log.submit_command(encoded, is_write, is_deferrable)
+            return await wait_for_commit(result, timeout)
+        # A retry waits for the entry that is in flight, instead of replicating it again.
+        if encoded not in self._shared_proposals:
+            result = self._shared_proposals[encoded] = self.log.submit_command(encoded, is_write)
+            result.add_done_callback(lambda _: self._shared_proposals.pop(encoded))
+        return await wait_for_commit(self._shared_proposals[encoded], timeout)
 
     async def wait_until_acknowledged(self, timeout: float) -> None:
         """Return once the state that is applied now survives every tolerated loss of disks.
@@ -131,16 +137,6 @@ class Replica:
         """
         if self.log.acknowledged_index < self.log.applied_index:
             await self.propose(None, timeout)
-
-    async def _share_proposal(self, encoded: bytes, is_write: bool, timeout: float) -> object:
-        """Let a retry wait for the entry that is in flight, instead of replicating it again."""
-        if (result := self._shared_proposals.get(encoded)) is None:
-            result = self._shared_proposals[encoded] = self.log.submit_command(encoded, is_write)
-            result.add_done_callback(lambda _: self._shared_proposals.pop(encoded).exception())
-        await asyncio.wait([result], timeout=timeout)
-        if not result.done():
-            raise OutcomeUnknownError(f"the entry was not committed in {timeout:.3g} s")
-        return result.result()
 
     async def wait_until(self, condition: Callable[[], object]) -> None:
         """Wait for a condition on the log or the state, for as long as the replica is open."""
@@ -230,5 +226,21 @@ class Replica:
             self.log.read_rate = self.search_meter.rate
 
 
-def _expire_proposal(result: asyncio.Future[object], timeout: float) -> None:
-    fail_future(result, OutcomeUnknownError(f"the entry was not committed in {timeout:.3g} s"))
+async def wait_for_commit(result: asyncio.Future[object], timeout: float) -> object:
+    """Return the `result` of a submitted command. A timeout leaves it to its other waiters."""
+    loop = asyncio.get_running_loop()
+    waiter: asyncio.Future[object] = loop.create_future()
+
+    def forward_result(_: object) -> None:
+        resolve_future(waiter, result.exception() or result.result())
+
+    result.add_done_callback(forward_result)
+    timer = loop.call_later(timeout, _expire_waiter, waiter, timeout)
+    try:
+        return await waiter
+    finally:
+        timer.cancel()
+
+
+def _expire_waiter(waiter: asyncio.Future[object], timeout: float) -> None:
+    fail_future(waiter, OutcomeUnknownError(f"the entry was not committed in {timeout:.3g} s"))

@@ -124,6 +124,11 @@ class Endpoint:
         is_full = link is not None and link.get_queued_bytes() > BACKLOG_BYTES
         return is_full and not self.is_suspected(peer)
 
+    def count_delivered_bytes(self) -> int:
+        """Return the acknowledged bytes of all open links to other hosts. Each costs an ioctl."""
+        links = (link for link in self._pool.get_links() if link.peer.host != self.local.host)
+        return sum(link.count_delivered_bytes() for link in links)
+
     def close_bulk_links(self) -> None:
         """Discard the bulk messages that have not been sent yet."""
         for link in self._pool.get_links():

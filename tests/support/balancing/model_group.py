@@ -26,7 +26,6 @@ from topicring.replica.handoff.transitions import apply_source_step, apply_targe
 from topicring.replica.meter import RateMeter
 from topicring.replica.replica import Replica
 from topicring.replica.state.range_state import RangeState
-from topicring.replica.writes.pacing import GrowthLimiter
 from topicring.runtime.tasks import Signal
 
 COMMIT_DELAY = 0.02
@@ -140,7 +139,8 @@ class ModelGroup:
         self.state.table = ModelTable(model.workload, self.state)
         self.log = ModelLog(self, members)
         self.changed = Signal()
-        self.growth_limiter = GrowthLimiter(model.runtime)
+        self.is_growth_limited = False
+        self.load_paced_until = 0.0
         self.search_meter, self.write_meter = RateMeter(model.now), RateMeter(model.now)
         self.space = SimpleNamespace(list_low_space_voters=list)
         self.next_maintenance_time = model.now
@@ -201,7 +201,7 @@ class ModelGroup:
         if self.process:
             self.process.kill()
         self.log.leader = self.process = None
-        self.growth_limiter.is_enabled = False
+        self.is_growth_limited = False
 
     def publish_record(self, record):
         if self._pacer.admit_record(record, self.model.now):

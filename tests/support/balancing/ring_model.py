@@ -26,6 +26,7 @@ from topicring.model.ring import Member, PeerInfo, generate_id
 from topicring.model.slots import assign_slots
 from topicring.protocol import membership_messages
 from topicring.replica.replica import MAINTENANCE_PERIOD
+from topicring.replica.writes.pacing import compute_limited_row_rate
 
 TICK = 0.5
 # Seconds until a published record is in another map. Each leader and joiner has one of these.
@@ -164,15 +165,17 @@ class RingModel:
 
     def _is_load_delayed(self):
         """Each batch has rows for every range that is being loaded, so it waits for the slowest."""
-        limiters = [group.growth_limiter for group in self.ranges]
-        return any(each.is_enabled and each.reserve_rows(0, 0, float("inf")) for each in limiters)
+        return any(
+            each.is_growth_limited and each.load_paced_until > self.now for each in self.ranges
+        )
 
     def _charge_growth(self, group):
         generation, row_count = group.state.generation, group.state.table.row_count
         previous_generation, previous_count = self._row_counts.get(group.id, (None, 0))
         self._row_counts[group.id] = generation, row_count
-        if group.growth_limiter.is_enabled and generation == previous_generation:
-            group.growth_limiter.reserve_rows(row_count - previous_count, row_count, float("inf"))
+        if group.is_growth_limited and generation == previous_generation:
+            duration = (row_count - previous_count) / compute_limited_row_rate(row_count)
+            group.load_paced_until = max(group.load_paced_until, self.now) + duration
 
     def _update_meters(self, group, range_count):
         """The query rate is a sum over members that update in turn, so it changes smoothly."""

@@ -21,7 +21,12 @@ from topicring.model.errors import (
     TopicringError,
     UnavailableError,
 )
-from topicring.protocol.replica_messages import MAX_WRITE_BYTES, RowOutcome, WriteReply
+from topicring.protocol.replica_messages import (
+    CONGESTION_MESSAGE,
+    MAX_WRITE_BYTES,
+    RowOutcome,
+    WriteReply,
+)
 
 APPLIED, ABSENT = RowOutcome.APPLIED, RowOutcome.ABSENT
 
@@ -199,3 +204,17 @@ async def test_batch_that_is_late_everywhere_causes_no_further_message():
     assert await register_rows(exchange, range(800)) == [APPLIED] * 800
     assert len(exchange.endpoint.calls) == 20
     exchange.endpoint.send.assert_not_called()
+
+
+@run_in_virtual_time
+async def test_refusal_of_a_congested_leader_is_final_unless_an_attempt_may_have_been_appended():
+    exchange = FakeExchange(1)
+    exchange.fail_group(0, OverloadedError(CONGESTION_MESSAGE))
+    [result] = await register_rows(exchange, [0])
+    assert (type(result), len(exchange.endpoint.calls)) == (OverloadedError, 1)
+
+    exchange = FakeExchange(1)
+    exchange.endpoint.scripts["g0-0"] = [OutcomeUnknownError("deposed")]
+    for index in range(1, 5):
+        exchange.endpoint.scripts[f"g0-{index}"] = [OverloadedError(CONGESTION_MESSAGE)]
+    assert await register_rows(exchange, [0]) == [APPLIED]

@@ -1,5 +1,6 @@
 """What a leader verifies before it appends a write."""
 
+import asyncio
 from unittest import mock
 
 import numpy as np
@@ -14,8 +15,10 @@ from topicring.protocol.replica_messages import (
 )
 from topicring.replica.state.range_state import WriteRejection
 from topicring.replica.writes import commit
+from topicring.replica.writes.batching import WriteBatcher
 from topicring.replica.writes.checks import CheckedWrite
 from topicring.replica.writes.commit import MAX_PUBLISHER_BYTES, validate_write
+from topicring.replica.writes.queue import WriteQueue
 
 ROWS = generate_rows(2)
 
@@ -37,8 +40,10 @@ def test_malformed_write_is_refused(change):
 async def test_rejected_entry_of_a_partly_omitted_write_is_not_acknowledged(monkeypatch):
     message = build_deletion(1, ROWS)
     context = mock.Mock(**{"runtime.get_time": float, "endpoint.overload.sustained_lag": 0.0})
-    replica = mock.Mock(propose=mock.AsyncMock(return_value=WriteRejection.EXPIRED))
-    replica.state, replica.log.unapplied_bytes = Group().state, 0
+    replica = mock.Mock(state=Group().state, appended_writes={})
+    replica.small_batcher, replica.write_queue = WriteBatcher(float), WriteQueue(float, bool)
+    replica.log.submit_command.return_value = asyncio.get_running_loop().create_future()
+    replica.log.submit_command.return_value.set_result(WriteRejection.EXPIRED)
     replica.machine.captured_writes, replica.log.get_voter_time = None, float
     checked = CheckedWrite(TimedWrite(message, 0), 2, np.array([1]))
     monkeypatch.setattr(commit, "check_write", lambda *_: checked)

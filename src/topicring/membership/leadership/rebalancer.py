@@ -103,7 +103,7 @@ class Rebalancer:
         try:
             await self._rebalance_periodically()
         finally:
-            self._replica.growth_limiter.is_enabled = False
+            self._replica.is_growth_limited = False
 
     def handle_claim(self, request: ClaimRequest) -> ClaimReply:
         """The claimant has chosen by its map, so this checks only that its record was current."""
@@ -122,7 +122,7 @@ class Rebalancer:
             await self._claim_accepted.wait_for(lambda: self._claim, delay)
             state, own = self._replica.state, self._publisher.record
             is_limited = own is not None and is_growth_limited(own, self._range_map)
-            self._replica.growth_limiter.is_enabled = is_limited
+            self._replica.is_growth_limited = is_limited
             try:
                 if self._claim:
                     await self._serve_claim(self._claim)

@@ -24,8 +24,6 @@ from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.model.impairment import Impairment
 from topicring.model.ring import COPY_COUNT, VOTER_COUNT, MemberId
 from topicring.protocol.membership_messages import MEASURE_CPU, CpuReport
-from topicring.protocol.replica_messages import MAX_WRITE_BYTES
-from topicring.protocol.steps import TargetPhase
 from topicring.raft.core.health import MIN_BYTES_PER_SECOND
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
@@ -38,9 +36,10 @@ CHECK_PERIOD = 0.5
 STALL_DURATION = 2.0
 # A leader whose round trips have all gained this much delays each write by twice as much.
 MAX_OWN_DELAY = 0.1
-# A handoff's copy fills the queue of any leader's link, and a change of the source's leader aborts
-# it. So round trips do not count during a copy, or for this long after it.
-COPY_SETTLING_DURATION = 3.0
+# Neither counts while the uplink delivers this much, or shortly after: load fills any link.
+LOADED_BYTES_PER_SECOND = 0.7 * MIN_BYTES_PER_SECOND
+LOAD_SETTLING_DURATION = 3.0
+MIN_MEASURED_BACKLOG_BYTES = 16 << 10
 # From this mean lateness of timers, a leader is so short of CPU that it batches writes.
 STARVED_LAG = 0.005
 STARVED_MEASUREMENT_COUNT = 6
@@ -80,7 +79,8 @@ class LeadershipTransfer:
         self._runtime = context.runtime
         self._endpoint = context.endpoint
         self._replica = replica
-        self._copied_at = -math.inf
+        self._loaded_at = -math.inf
+        self._uplink_reading = -math.inf, 0  # A time, and the bytes delivered until then.
         self._was_late = False  # The last timer.
         self._log = replica.log
         self._own_id = replica.identity.member_id
@@ -204,27 +204,30 @@ class LeadershipTransfer:
             lag = max(get_time() - due_time, self._endpoint.overload.loop_lag)
             if lag > STARVED_LAG and await self._is_starved():
                 return Impairment.CPU_STARVED
-            if self._is_copying():
-                self._copied_at = due_time
-            is_settled = due_time > self._copied_at + COPY_SETTLING_DURATION
-            if is_settled and log.get_own_delay() > MAX_OWN_DELAY:
+            is_loaded = self._is_uplink_loaded()
+            if not is_loaded and log.get_own_delay() > MAX_OWN_DELAY:
                 return Impairment.SLOW_UPLINK
             if remaining_bytes := log.count_unreplicated_bytes(index):
                 age = get_time() - started_at
-                sent_bytes = initial_bytes - remaining_bytes
-                if not is_settled:  # Count each member, and the stage that is partly sent.
-                    sent_bytes = (sent_bytes + MAX_WRITE_BYTES) * len(log.configuration.members)
-                is_slow = sent_bytes < age * MIN_BYTES_PER_SECOND
-                if is_slow and age >= STALL_DURATION:
+                is_slow = initial_bytes - remaining_bytes < age * MIN_BYTES_PER_SECOND
+                if is_slow and age >= STALL_DURATION and not is_loaded:
                     return Impairment.SLOW_UPLINK
                 continue
             index, started_at = log.last_index, due_time
             initial_bytes = log.count_unreplicated_bytes(index)
 
-    def _is_copying(self) -> bool:
-        incoming = self._replica.state.incoming
-        is_receiving = incoming is not None and incoming.phase is TargetPhase.RESERVED
-        return is_receiving or self._replica.machine.captured_writes is not None
+    def _is_uplink_loaded(self) -> bool:
+        """Measure the uplink if entries, or the stages of a handoff's copy, may be filling it."""
+        now, is_copying = (
+            self._runtime.get_time(),
+            self._replica.machine.captured_writes is not None,
+        )
+        if is_copying or self._log.unapplied_bytes >= MIN_MEASURED_BACKLOG_BYTES:
+            previous_time, previous_bytes = self._uplink_reading
+            _, byte_count = self._uplink_reading = now, self._endpoint.count_delivered_bytes()
+            if byte_count - previous_bytes > LOADED_BYTES_PER_SECOND * (now - previous_time):
+                self._loaded_at = now
+        return now < self._loaded_at + LOAD_SETTLING_DURATION
 
     async def _is_starved(self) -> bool:
         runtime = self._runtime

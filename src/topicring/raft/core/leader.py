@@ -226,6 +226,7 @@ class Leader:
         local, own = self._local, self.tracker.own
         self.clocks.record_own_round(own.round, now)
         own.round = self._sender.round = self._sender.round + 1
+        self._sender.round_time = now
         local.voter_time = now + self._voter_time_offset
         self._sender.group_time = local.group_clock.read_time(now)
         own.synced_index, self._has_due_write = local.log.synced_index, False

@@ -8,9 +8,12 @@ import msgspec
 from topicring.model.ring import Member
 from topicring.protocol.raft_messages import Ack, Grant, Status
 from topicring.raft.core.monitor import ProgressMonitor
+from topicring.raft.core.window import INITIAL_WINDOW_BYTES, SendWindow
 
 _MAX_PENDING_REQUESTS = 16
 _MIN_TIMER_SPACING = 0.05
+# A member ignores an append that has queued for `group_clock.MAX_TIME_GAP`, and needs it again.
+_SEND_QUEUE_DURATION = 2.0
 
 
 class GrantRequest(msgspec.Struct, gc=False):
@@ -61,6 +64,9 @@ class AppendStream(msgspec.Struct, gc=False):
     rewind_round: int = 0  # Rejections of rounds up to this one are obsolete.
     bulk_index: int = 0  # The last index that was sent on the bulk connection.
     sent_commit_index: int = 0
+    timed_index: int = 0  # If not 0, its delivery will resize the window.
+    timed_since: float = 0.0
+    timed_bytes: int = 0  # In flight just after it was sent.
 
 
 class Progress:
@@ -69,7 +75,7 @@ class Progress:
         "grant", "heard_at", "heartbeat_round", "heartbeat_time", "incarnation",
         "incarnation_round", "is_closed", "is_urgent", "last_request", "lease", "leased_request",
         "member", "monitor", "needs_heartbeat", "pending_requests", "read_rate", "round",
-        "selected_index", "sequence", "stream", "sync_index", "synced_index",
+        "selected_index", "sequence", "stream", "sync_index", "synced_index", "window",
     )  # fmt: skip
 
     def __init__(self, member: Member, next_index: int, lease: LeaseBound, now: float) -> None:
@@ -80,6 +86,7 @@ class Progress:
         self.lease = lease
 
         self.stream = AppendStream(next_index, next_index - 1)
+        self.window = SendWindow(_SEND_QUEUE_DURATION, INITIAL_WINDOW_BYTES)
         self.sync_index = next_index  # It is asked to sync up to this index at once.
         self.selected_index = 0  # The last entry that had no use for its append without its sync.
         self.needs_heartbeat = True
@@ -98,7 +105,7 @@ class Progress:
         self.appended_index = 0
         self.earlier_synced_index = max(self.earlier_synced_index, self.synced_index)
         self.synced_index = 0
-        self.stream.bulk_index = 0
+        self.stream.bulk_index = self.stream.timed_index = 0
         self.monitor = ProgressMonitor(target_index)
         self.clock = MemberClock()
         self.is_closed = False
@@ -124,6 +131,9 @@ class Progress:
             stream.window_index = index
             if index >= stream.next_index:
                 stream.next_index = index + 1
+            if 0 < stream.timed_index <= index:
+                byte_count, stream.timed_index = stream.timed_bytes, 0
+                self.window.record_delivery(byte_count, byte_count, now - stream.timed_since)
 
     def record_status(self, status: Status, now: float) -> None:
         """Record the fields that an `Ack` lacks."""

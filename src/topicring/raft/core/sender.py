@@ -37,6 +37,7 @@ class AppendSender:
         self._batch = _Batch()
         self._batch_round = -1
         self.round = 0
+        self.round_time = 0.0
         self.group_time: float | None = None  # At the start of the round.
         self.bulk_queue: dict[MemberId, Progress] = {}
 
@@ -49,7 +50,7 @@ class AppendSender:
             index = self._local.log.find_possible_match(rejection.index, rejection.term)
             follower.stream.window_index = index
             follower.stream.next_index = index + 1
-            follower.stream.bulk_index = 0
+            follower.stream.bulk_index = follower.stream.timed_index = 0
             follower.stream.rewind_round = self.round
             follower.needs_heartbeat = True
 
@@ -124,13 +125,14 @@ class AppendSender:
         log = self._local.log
         if not log.base_index < follower.stream.next_index <= log.last_index:
             return False
-        if log.count_bytes(follower.synced_index, log.last_index) < self._window_bytes:
+        window_bytes = min(self._window_bytes, follower.window.max_bytes)
+        if log.count_bytes(follower.synced_index, log.last_index) < window_bytes:
             return True
         in_flight_bytes = log.count_bytes(
             follower.stream.window_index, follower.stream.next_index - 1
         )
         unsynced_bytes = log.count_bytes(follower.synced_index, follower.appended_index)
-        return in_flight_bytes < self._window_bytes and unsynced_bytes < _MAX_UNSYNCED_BYTES
+        return in_flight_bytes < window_bytes and unsynced_bytes < _MAX_UNSYNCED_BYTES
 
     def _get_batch(self, previous_index: int) -> _Batch:
         """Reuse the last batch within a round: the log does not grow between its appends."""
@@ -172,6 +174,12 @@ class AppendSender:
             reported_index=max(follower.synced_index, follower.earlier_synced_index),
             group_time=self.group_time,
         )
-        follower.stream.next_index += len(batch.entries)
-        follower.stream.sent_commit_index = log.commit_index
+        stream = follower.stream
+        stream.next_index += len(batch.entries)
+        stream.sent_commit_index = log.commit_index
+        if batch.entries and not stream.timed_index:
+            byte_count = log.count_bytes(stream.window_index, stream.next_index - 1)
+            if byte_count >= _MIN_BULK_BYTES:
+                stream.timed_index, stream.timed_bytes = stream.next_index - 1, byte_count
+                stream.timed_since = self.round_time
         local.outbox.append((follower.member.id, append, is_bulk))

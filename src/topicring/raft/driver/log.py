@@ -255,6 +255,19 @@ class ReplicatedLog(Driver):
         appended_index = max(self._node.leader.tracker.get_appended_index(), self._log.commit_index)
         return self._log.count_bytes(min(appended_index, index), index)
 
+    def has_lagging_member(self) -> bool:
+        """Return whether this member leads, and is sending committed entries to a reachable one."""
+        if (leader := self._node.leader) is None:
+            return False
+        now, tracker = self._runtime.get_time(), leader.tracker
+        return any(
+            follower.appended_index < self._log.commit_index
+            and leader.health.get_impairment(follower, now) is not None
+            and tracker.is_reachable(follower, now)
+            and not leader.needs_snapshot(follower)
+            for follower in tracker.followers.values()
+        )
+
     def probe_members(self) -> int:
         """Append an empty entry, which every healthy member syncs at once. Return its index."""
         index = self._get_leader().append_probe(self._runtime.get_time())

@@ -20,8 +20,8 @@ from topicring.protocol.handoff_messages import (
 from topicring.protocol.replica_messages import MAX_WRITE_BYTES
 from topicring.protocol.request_records import group_records
 from topicring.protocol.steps import Handoff, Seal, Stage
+from topicring.raft.core.window import SendWindow
 from topicring.replica.group_caller import ATTEMPT_TIMEOUT
-from topicring.replica.handoff.window import CopyWindow
 from topicring.replica.state.history import MAX_RECORD_ROWS
 from topicring.replica.state.range_state import RangeState
 from topicring.runtime.environment import Runtime
@@ -33,6 +33,9 @@ RECORD_BYTES_PER_STAGE = 64 << 10
 # With one, a copy competes on equal terms with each of a bulk load's concurrent batches, and loses.
 MAX_STAGES_IN_FLIGHT = 16
 _QUEUE_TIMEOUT = MAX_STAGES_IN_FLIGHT * ATTEMPT_TIMEOUT  # A stage waits behind the earlier ones.
+# The target's own writes queue behind the stages, for about this long.
+QUEUE_DURATION = 1.0
+MIN_WINDOW_BYTES = 32 << 10
 MAX_BYTES_PER_SECOND = 48 << 20
 # While the group answers queries. Twice the rate of paced bulk writes, which a copy must outrun.
 PACED_BYTES_PER_SECOND = 16 << 20
@@ -60,7 +63,7 @@ class Copier:
         self._stage_count = 0
         self._in_flight: deque[tuple[Stage, asyncio.Task[TopicringError | None]]] = deque()
         self._in_flight_bytes = 0
-        self._window = CopyWindow()
+        self._window = SendWindow(QUEUE_DURATION, MIN_WINDOW_BYTES)
         self._tasks = TaskSet()
 
     async def close(self) -> None:
@@ -162,7 +165,7 @@ class Copier:
         except TopicringError as error:
             return error
         latency = self._runtime.get_time() - sent_at
-        self._window.record_commit(_count_bytes(stage), in_flight_bytes, latency)
+        self._window.record_delivery(_count_bytes(stage), in_flight_bytes, latency)
         return None
 
     async def _wait_for_stages(self, max_remaining_count: int) -> None:

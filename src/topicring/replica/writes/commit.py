@@ -10,7 +10,6 @@ from topicring.model.descriptor import MAX_PUBLISHER_BYTES
 from topicring.model.errors import (
     InvalidRequestError,
     OutcomeUnknownError,
-    OverloadedError,
     UnavailableError,
 )
 from topicring.model.keys import are_keys_ascending
@@ -18,7 +17,7 @@ from topicring.model.request_id import (
     REQUEST_ID_BYTES,
 )
 from topicring.model.ring import Member
-from topicring.protocol.commands import Write, decode_write
+from topicring.protocol.commands import Write, decode_write, encode_command
 from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.protocol.replica_messages import (
     DeadlinePassed,
@@ -33,16 +32,20 @@ from topicring.protocol.replica_messages import (
     get_condition,
 )
 from topicring.replica.context import ReplicaContext
-from topicring.replica.replica import Replica
+from topicring.replica.replica import AppendedWrite, Replica, wait_for_commit
 from topicring.replica.state.range_state import WriteRejection
 from topicring.replica.writes.checks import build_expiry_error, check_write
-from topicring.replica.writes.pacing import compute_bulk_cost, compute_lag_batching_period
+from topicring.replica.writes.pacing import (
+    BULK_BATCHING_PERIOD,
+    PACED_BYTES_PER_SECOND,
+    SMALL_BATCHING_PERIOD,
+    compute_limited_row_rate,
+    compute_small_batching_period,
+    compute_write_cost,
+)
+from topicring.replica.writes.queue import Ticket
 from topicring.transport.endpoint import Endpoint
 
-MAX_UNAPPLIED_BYTES = 16 << 20
-# Large entries wait while the leader has this much to send, over all members: about a second at
-# 200 Mbit/s. The entries of a handoff or a membership change would queue behind it.
-BULK_SEND_WINDOW = 24 << 20
 # The leader times out before the relayed call expires, so that its refusal can still arrive.
 RELAYED_TIMEOUT_FRACTION = 0.85
 # A larger write is relayed on the bulk link, so that it delays no reply to a heartbeat.
@@ -53,51 +56,117 @@ ELECTION_TIMEOUT = 1.0
 # Batches wait while a handoff has this many changed rows left to copy. Otherwise a bulk load can
 # outpace the copy, and the range that most needs to split never does.
 MAX_UNCOPIED_ROWS = 65_536
-# With a higher cost, an entry's fixed cost is too small a part of the whole to be worth a wait.
-MAX_BATCHED_ENTRY_COST = 128 << 10
+# An append of small writes takes along the bulk writes that have been held for this share.
+MIN_PIGGYBACK_SHARE = 0.8
 
 
 async def commit_write(
     context: ReplicaContext, replica: Replica, request: WriteRequest, write: Write
 ) -> WriteReply | DeadlinePassed | None:
     """Return None, with nothing written, unless this member leads the owner of every key."""
-    runtime, overload = context.runtime, context.endpoint.overload
+    runtime = context.runtime
     deadline = runtime.get_time() + request.timeout
     if not replica.log.is_leader:
         await _wait_for_election(replica, request.timeout / 2)
-    if _is_responsible(replica, write):
-        wall_time = _get_wall_time(context, replica)
-        if _is_deadline_too_far(request, wall_time):
-            return DeadlinePassed(wall_time)  # A coordinator that still waits corrects its offset.
-    if request.batching_period:
-        await _pace_bulk_write(replica, request, write)
-    elif period := compute_lag_batching_period(overload.sustained_lag):
-        overload.request_sample()  # Otherwise the batching could outlast the lag.
-        await replica.write_batcher.wait_for_release(min(period, request.timeout / 4))
+    if not _is_responsible(replica, write):
+        return None
+    wall_time = _get_wall_time(context, replica)
+    clock_offset = wall_time - runtime.get_time()
+    if _is_deadline_too_far(request, wall_time):
+        return DeadlinePassed(wall_time)  # A coordinator that still waits corrects its offset.
+    cost, is_bulk = compute_write_cost(write), request.batching_period > 0
+    batcher = replica.bulk_batcher if is_bulk else replica.small_batcher
+    period = min(_get_batching_period(context, replica, request), request.timeout / 4)
+    if hold := batcher.hold_write(cost, period):
+        await hold
     while _is_responsible(replica, write):
         if _is_blocked(replica, write):
             await _wait_until_unblocked(replica, write, deadline - runtime.get_time())
             continue
-        if replica.log.unapplied_bytes > MAX_UNAPPLIED_BYTES:
-            raise OverloadedError(f"the range has {replica.log.unapplied_bytes} uncommitted bytes")
-        timeout = deadline - runtime.get_time()
-        wall_time = _get_wall_time(context, replica)
-        if timeout <= 0 or wall_time > request.start_deadline:
-            return DeadlinePassed(wall_time)  # The client may have sent a later write by now.
-        checked = check_write(replica, request, write)
-        result = await replica.propose(checked.command, timeout) if checked.command else b""
+        turn_deadline = min(deadline, request.start_deadline - clock_offset)
+        ticket = Ticket(write.scope, is_bulk, cost, turn_deadline)
+        if is_bulk:
+            ticket.pacing_duration = _compute_pacing_duration(replica, write, cost)
+        result = await _append_in_turn(context, replica, request, write, ticket, deadline)
         if isinstance(result, bytes):
+            batcher.record_reply()
             # A publisher's markers are read from one range, so no split may spread their load.
             if write.kind is not WriteKind.MARKER:
                 replica.write_meter.event_count += 1
                 offset = runtime.rng.randrange(write.row_count) * KEY_BYTES
                 replica.written_key_sample.append(write.keys[offset : offset + KEY_BYTES])
-            outcomes = checked.merge_outcomes(result)
-            return WriteReply(outcomes, wall_time + runtime.get_time() - (deadline - timeout))
+            return WriteReply(result, runtime.get_time() + clock_offset)
+        if isinstance(result, DeadlinePassed):
+            return result
         if result is WriteRejection.EXPIRED:
             raise build_expiry_error(replica, write)
-        # Otherwise an entry just ahead of it changed a check.
+        # Otherwise its wait, or an entry just ahead of it, has changed a check.
     return None
+
+
+async def _append_in_turn(
+    context: ReplicaContext,
+    replica: Replica,
+    request: WriteRequest,
+    write: Write,
+    ticket: Ticket,
+    deadline: float,
+) -> object:
+    """Return the outcomes, a `WriteRejection` or `DeadlinePassed`; None to start again."""
+    queue, get_time = replica.write_queue, context.runtime.get_time
+    appended = replica.appended_writes.get((write.request_key, write.keys))
+    if appended and appended.message == request.write:  # A retry must not be refused, or sent.
+        return await wait_for_commit(appended.result, deadline - get_time())
+    result = None
+    queue.add_ticket(ticket)
+    try:
+        if ticket.turn is not None:
+            await ticket.turn
+            if not _is_responsible(replica, write) or _is_blocked(replica, write):
+                return None
+        wall_time, timeout = _get_wall_time(context, replica), deadline - get_time()
+        if ticket.release_time is None or timeout <= 0 or wall_time > request.start_deadline:
+            return DeadlinePassed(wall_time)  # The client may have sent a later write by now.
+        checked = check_write(replica, request, write)
+        if checked.command is None:
+            return checked.merge_outcomes(b"")
+        if ticket.is_bulk:
+            replica.small_batcher.release_if_due(0.0)
+        else:
+            replica.bulk_batcher.release_if_due(MIN_PIGGYBACK_SHARE)
+        result = replica.log.submit_command(encode_command(checked.command), is_routine=True)
+    finally:
+        if result is None:
+            queue.finish_ticket(ticket, is_committed=False)
+    key = write.request_key, write.keys
+    if checked.kept_rows is None:
+        replica.appended_writes[key] = AppendedWrite(request.write, result)
+
+    def finish_entry(result: asyncio.Future[object]) -> None:
+        replica.appended_writes.pop(key, None)
+        queue.finish_ticket(ticket, is_committed=result.exception() is None)
+
+    result.add_done_callback(finish_entry)
+    outcomes = await wait_for_commit(result, timeout)
+    return checked.merge_outcomes(outcomes) if isinstance(outcomes, bytes) else outcomes
+
+
+def _get_batching_period(context: ReplicaContext, replica: Replica, request: WriteRequest) -> float:
+    if request.batching_period:
+        return BULK_BATCHING_PERIOD if replica.is_serving_queries else request.batching_period
+    overload = context.endpoint.overload
+    period = compute_small_batching_period(overload.sustained_lag)
+    if period > SMALL_BATCHING_PERIOD:
+        overload.request_sample()  # Otherwise the long period could outlast the lag.
+    return period
+
+
+def _compute_pacing_duration(replica: Replica, write: Write, cost: int) -> float:
+    duration = cost / PACED_BYTES_PER_SECOND if replica.is_serving_queries else 0.0
+    if replica.is_growth_limited:
+        row_rate = compute_limited_row_rate(replica.state.table.row_count)
+        return max(duration, write.row_count / row_rate)
+    return duration
 
 
 def _get_wall_time(context: ReplicaContext, replica: Replica) -> float:
@@ -161,31 +230,6 @@ async def _wait_for_election(replica: Replica, timeout: float) -> None:
             await replica.wait_until(
                 lambda: log.is_leader or log.leader is None or log.leader.id != own_id
             )
-
-
-async def _pace_bulk_write(replica: Replica, request: WriteRequest, write: Write) -> None:
-    row_count = write.row_count
-    cost = compute_bulk_cost(row_count, write.rows.byte_count if write.rows else 0)
-    if cost > MAX_BATCHED_ENTRY_COST:
-        await _wait_for_send_window(replica, request.timeout / 2)
-    if replica.growth_limiter.is_enabled:
-        stored_count = replica.state.table.row_count
-        delay = replica.growth_limiter.reserve_rows(row_count, stored_count, request.timeout / 2)
-        await asyncio.sleep(delay)
-    elif cost <= MAX_BATCHED_ENTRY_COST:
-        period = min(request.batching_period, request.timeout / 4)
-        await replica.write_batcher.wait_for_release(period)
-    elif replica.is_serving_queries:
-        await asyncio.sleep(replica.bulk_pacer.reserve_turn(cost, request.timeout / 2))
-
-
-async def _wait_for_send_window(replica: Replica, timeout: float) -> None:
-    def has_capacity() -> bool:
-        byte_count = replica.log.unapplied_bytes * len(replica.log.configuration.members)
-        return byte_count < BULK_SEND_WINDOW or not replica.log.is_leader
-
-    if not await replica.changed.wait_for(has_capacity, timeout):
-        raise OverloadedError("the range's leader is still sending earlier batches")
 
 
 def _is_responsible(replica: Replica, write: Write) -> bool:

@@ -1,0 +1,106 @@
+"""Holds writes so that they share an append, which wakes every member whatever its size.
+
+A hold pays only while independent writers keep arriving. So it ends once they pause, and writers
+that wait for each reply are hardly delayed. See journal/write-batching.md.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+
+# With this many bytes, an append's fixed cost is too small a part of the whole to be worth a wait.
+FULL_BATCH_BYTES = 192 << 10
+# A hold ends after this many mean gaps without an arrival: 3% of a Poisson stream's gaps.
+MAX_SILENT_GAPS = 4
+MIN_GAP_SAMPLES = 3
+MAX_GAP_SAMPLES = 16
+# After each hold that no other write has joined, twice as many writes pass without one.
+MAX_SKIPPED_WRITES = 63
+_TIMER_RESOLUTION = 0.001
+
+
+class WriteBatcher:
+    def __init__(self, get_time: Callable[[], float]) -> None:
+        self._get_time = get_time
+        self._waiters: list[asyncio.Future[None]] = []
+        self._held_bytes = 0
+        self._hold_start = self._hold_end = self._silence_end = math.inf
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_deadline = math.inf
+        self._gap_start = -math.inf
+        self._mean_gap = 0.0
+        self._gap_count = 0
+        self._skip_limit = self._skip_count = 0
+
+    def hold_write(self, byte_count: int, period: float) -> asyncio.Future[None] | None:
+        """Return a future that completes within `period`, or None if the write should not wait."""
+        now = self._get_time()
+        self._record_gap(now - self._gap_start, period)
+        self._gap_start = now
+        if self._held_bytes + byte_count >= FULL_BATCH_BYTES:
+            if not self._waiters:
+                return None
+            period = 0.0
+        elif not self._waiters and not self._should_begin_hold(period):
+            return None
+        waiter = asyncio.get_running_loop().create_future()
+        self._waiters.append(waiter)
+        self._held_bytes += byte_count
+        self._hold_start = min(self._hold_start, now)
+        self._hold_end = min(self._hold_end, now + period)
+        self._silence_end = now + MAX_SILENT_GAPS * self._mean_gap
+        self._arm_timer(now)
+        return waiter
+
+    def record_reply(self) -> None:
+        """A writer that waits for this reply could not have sent its next write earlier."""
+        self._gap_start = self._get_time()
+
+    def release_if_due(self, min_elapsed_share: float) -> None:
+        """End a hold of which this share has passed, because an append is about to follow."""
+        if self._waiters:
+            elapsed = self._get_time() - self._hold_start
+            if elapsed >= min_elapsed_share * (self._hold_end - self._hold_start):
+                self._release_writes()
+
+    def _record_gap(self, gap: float, period: float) -> None:
+        if gap > 2 * period and not self._waiters:
+            self._gap_count = 0
+        else:
+            self._gap_count = min(self._gap_count + 1, MAX_GAP_SAMPLES)
+            self._mean_gap += (gap - self._mean_gap) / self._gap_count
+
+    def _should_begin_hold(self, period: float) -> bool:
+        if self._gap_count < MIN_GAP_SAMPLES or self._mean_gap >= period:
+            return False
+        self._skip_count = max(self._skip_count - 1, -1)
+        return self._skip_count < 0
+
+    def _arm_timer(self, now: float) -> None:
+        """A later deadline moves no timer: that costs more than one needless wake-up."""
+        deadline = min(self._hold_end, self._silence_end)
+        if deadline <= now:
+            self._release_writes()
+        elif deadline < self._timer_deadline:
+            if self._timer is not None:
+                self._timer.cancel()
+            self._timer_deadline = deadline
+            delay = max(deadline - now, _TIMER_RESOLUTION)
+            self._timer = asyncio.get_running_loop().call_later(delay, self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        self._timer, self._timer_deadline = None, math.inf
+        self._arm_timer(self._get_time() + _TIMER_RESOLUTION)
+
+    def _release_writes(self) -> None:
+        waiters, self._waiters = self._waiters, []
+        is_alone = len(waiters) == 1
+        self._skip_limit = min(2 * self._skip_limit + 1, MAX_SKIPPED_WRITES) if is_alone else 0
+        self._skip_count = self._skip_limit
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer, self._held_bytes = None, 0
+        self._hold_start = self._hold_end = self._timer_deadline = math.inf
+        for waiter in waiters:
+            if not waiter.done():
+                waiter.set_result(None)

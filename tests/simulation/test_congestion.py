@@ -1,0 +1,135 @@
+"""Writes at three times the capacity of 10 Mbit/s links: most of that capacity still commits."""
+
+import asyncio
+import io
+import itertools
+
+import pytest
+
+from tests.support.simulation.scenario import MIN_BYTES_PER_SECOND
+from tests.support.simulation.script import run_script
+from topicring.model.api import DEFAULT_WRITE_TIMEOUT
+
+MEMBER_COUNT = 11
+METADATA_BYTES = 900
+ROW_BYTES = 1_020
+ENTRY_BYTES = 150  # With the message that carries it.
+OVERLOAD_FACTOR = 3
+WARMUP_DURATION = 10.0
+
+
+def compute_capacity(row_count, member_count=MEMBER_COUNT):
+    """Return the rows a second that the leader's link can carry to all other members."""
+    return MIN_BYTES_PER_SECOND / (member_count - 1) / (ROW_BYTES + ENTRY_BYTES / row_count)
+
+
+class OpenLoopWriter:
+    def __init__(self, controller, publisher, row_count, row_rate):
+        self.latencies = []  # Of the acknowledged requests.
+        self._controller = controller
+        self._publisher = publisher
+        self._row_count = row_count
+        self._request_rate = row_rate / row_count
+        self._rng = controller.exchange.scheduler.create_rng(f"{publisher}/{row_count}")
+        self._source_numbers = itertools.count()
+
+    async def run(self, duration):
+        """Return the share of the requests that were acknowledged."""
+        scheduler, tasks = self._controller.exchange.scheduler, []
+        end_time = scheduler.now + duration
+        while scheduler.now < end_time:
+            tasks.append(asyncio.create_task(self._send_request()))
+            await asyncio.sleep(self._rng.expovariate(self._request_rate))
+        await asyncio.gather(*tasks)
+        return len(self.latencies) / len(tasks)
+
+    async def _send_request(self):
+        client, scheduler = self._controller.client, self._controller.exchange.scheduler
+        vectors = [[self._rng.random(), self._rng.random()] for _ in range(self._row_count)]
+        sources = [f"{self._row_count}/{next(self._source_numbers)}" for _ in vectors]
+        request = client.create_registration(self._publisher, vectors, sources)
+        start_time = scheduler.now
+        if await client.send_write(request, DEFAULT_WRITE_TIMEOUT):
+            self.latencies.append(scheduler.now - start_time)
+
+
+def run_congested_script(script, member_count=MEMBER_COUNT):
+    """Run `script` on one group. Check that no member was blamed, and no outcome was unknown."""
+    log_stream = io.StringIO()
+
+    async def run_steps(controller):
+        exchange = controller.exchange
+        for node in exchange.nodes.values():
+            exchange.limit_bandwidth(node.host, MIN_BYTES_PER_SECOND)
+        await asyncio.sleep(WARMUP_DURATION)
+        log_stream.truncate(0)
+        await script(controller)
+        events = ("demoting", "handing over")
+        lines = log_stream.getvalue().splitlines()
+        assert [line for line in lines if any(event in line for event in events)] == []
+        assert exchange.counters["rows.unknown"] == 0
+
+    options = {"metadata_bytes": METADATA_BYTES, "initial_row_count": 30}
+    run_script(run_steps, (member_count,), log_stream, **options)
+
+
+async def measure_goodput(controller, load, duration):
+    """Return the rows a second that are acknowledged in `duration`, while `load` runs."""
+    counters, task = controller.exchange.counters, asyncio.ensure_future(load)
+    await asyncio.sleep(WARMUP_DURATION)
+    initial_count = counters["rows.acknowledged"]
+    await asyncio.sleep(duration)
+    goodput = (counters["rows.acknowledged"] - initial_count) / duration
+    await task
+    print(f"goodput: {goodput:.1f} rows/s, {dict(counters)}")
+    return goodput
+
+
+@pytest.mark.parametrize(
+    ("row_count", "member_count", "duration"), [(1, 20, 5), (20, 11, 10), (250, 11, 30)]
+)
+def test_most_of_the_capacity_commits(row_count, member_count, duration):
+    async def run_steps(controller):
+        capacity = compute_capacity(row_count, member_count)
+        writer = OpenLoopWriter(controller, "harvester", row_count, OVERLOAD_FACTOR * capacity)
+        load = writer.run(WARMUP_DURATION + duration)
+        goodput = await measure_goodput(controller, load, duration)
+        print(f"share of the capacity: {goodput / capacity:.2f}")
+        assert goodput > 0.8 * capacity
+
+    run_congested_script(run_steps, member_count)
+
+
+def test_other_writers_pass_a_publisher_that_overloads_the_range():
+    async def run_steps(controller):
+        capacity = compute_capacity(200)
+        writers = [
+            OpenLoopWriter(controller, "harvester", 200, OVERLOAD_FACTOR * capacity),
+            OpenLoopWriter(controller, "harvester", 1, 5),
+            OpenLoopWriter(controller, "other", 20, 10),
+        ]
+        shares = await asyncio.gather(*(writer.run(30) for writer in writers))
+        assert shares[1:] == [1, 1]
+
+    run_congested_script(run_steps)
+
+
+def test_member_catches_up_during_the_overload():
+    async def run_steps(controller):
+        exchange, rate = controller.exchange, OVERLOAD_FACTOR * compute_capacity(50)
+        voters = controller.get_voters(controller.get_group_ids()[0])
+        learner = next(node for node in exchange.nodes.values() if node not in voters)
+        controller.client.excluded_nodes = [learner]
+        load = asyncio.create_task(OpenLoopWriter(controller, "harvester", 50, rate).run(60))
+        await asyncio.sleep(WARMUP_DURATION)
+        await learner.stop()
+        await asyncio.sleep(20)
+        learner.start()
+        start_time = exchange.scheduler.now
+        await exchange.wait_until(lambda: learner.is_ready)
+        print(f"ready after {exchange.scheduler.now - start_time:.0f} s")
+        assert not load.done()
+        await load
+        controller.client.excluded_nodes = ()
+
+    run_congested_script(run_steps)
