@@ -167,7 +167,7 @@ def main():
         build_start = time.perf_counter()
         for searcher in BUILDERS[system](vectors):
             build_time = time.perf_counter() - build_start
-            runs = [measure_pass(searcher, vectors, *each) for each in passes]
+            runs = [measure_pass(searcher, vectors, *arguments) for arguments in passes]
             cells = [", ".join(f"{x:.4g}" for x in column) for column in zip(*runs, strict=True)]
             print(f"| {searcher.name} | {build_time:.0f} | {' | '.join(cells)} |", flush=True)
             build_start = time.perf_counter() - build_time

@@ -112,7 +112,7 @@ def print_phase(name, start_time, end_time, results, stalls, stack_count):
         totals[record["stacks"].get("MainThread", "")] += record["cpu_ms"]
     for stack, total in totals.most_common(stack_count):
         print(f"    {total:.0f} ms of CPU: {stack}")
-    for record in sorted(records, key=lambda each: -each["duration_ms"])[: stack_count // 2]:
+    for record in sorted(records, key=lambda record: -record["duration_ms"])[: stack_count // 2]:
         print(f"    {record['duration_ms']} ms, {record['cpu_ms']} of CPU")
         for thread_name, stack in record["stacks"].items():
             if not stack.partition(" < ")[0].endswith(IDLE_FUNCTIONS):

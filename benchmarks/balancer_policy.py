@@ -96,7 +96,9 @@ def run_surge(model, options, actions):
     run_load(model, options, actions)
     model.workload.start_surge(model.now, duration=120, writes_per_second=1000)
     model.run_for(120)
-    highest_rate = max(model.workload.compute_write_rate(each.interval) for each in model.ranges)
+    highest_rate = max(
+        model.workload.compute_write_rate(ring_range.interval) for ring_range in model.ranges
+    )
     return {**measure_settling(model), "max writes/s at 120 s": highest_rate}
 
 

@@ -105,10 +105,12 @@ def build_landmarks(range_count, vectors, owners, range_index):
     rows, count = vectors[owners == range_index], compute_landmark_count(range_count)
     points = choose_landmarks(rows[: SAMPLE_ROWS_PER_LANDMARK * count], count)
     found = find_nearest_rows([rows], points, LANDMARK_K, thread_count=1)
-    data = encode_landmarks(points, [max(each.values()) ** 0.5 for each in found], is_cosine=False)
+    data = encode_landmarks(
+        points, [max(distances.values()) ** 0.5 for distances in found], is_cosine=False
+    )
     queries = rows[-CALIBRATION_ROW_COUNT:]
     found = find_nearest_rows([rows], queries, LANDMARK_K + 1, thread_count=1)
-    radii = [max(each.values()) ** 0.5 for each in found]
+    radii = [max(distances.values()) ** 0.5 for distances in found]
     return data, compute_radius_factor(queries, radii, data, is_cosine=False)
 
 

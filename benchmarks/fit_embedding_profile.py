@@ -34,8 +34,8 @@ def embed_texts(texts):
     texts, vectors = sorted(texts, key=len), []  # Similar lengths need little padding.
     for start in range(0, len(texts), BATCH_SIZE):
         encodings = tokenizer.encode_batch(texts[start : start + BATCH_SIZE])
-        ids = np.array([each.ids for each in encodings])
-        mask = np.array([each.attention_mask for each in encodings])
+        ids = np.array([encoding.ids for encoding in encodings])
+        mask = np.array([encoding.attention_mask for encoding in encodings])
         inputs = {"input_ids": ids, "attention_mask": mask, "token_type_ids": np.zeros_like(ids)}
         vectors.append((session.run(None, inputs)[0] * mask[..., None]).sum(axis=1))
     return normalize_rows(np.vstack(vectors))
@@ -47,7 +47,9 @@ def normalize_rows(vectors):
 
 def fit_components(vectors, labels):
     """Return the size, mean and Cholesky factor of each label's rows, largest first."""
-    groups = sorted((vectors[labels == each] for each in np.unique(labels)), key=len, reverse=True)
+    groups = sorted(
+        (vectors[labels == label] for label in np.unique(labels)), key=len, reverse=True
+    )
     return [
         (len(rows), rows.mean(axis=0), np.linalg.cholesky(covariance))
         for rows in groups

@@ -177,7 +177,12 @@ def load_data(name, row_count):
         queries, rows = np.split(np.float32(np.load(name)), [QUERY_COUNT])
         sample, bounds = rows[-min(MAX_SAMPLE_ROWS, len(rows) // 2) :], (-1.0, 2.0)
         metric = "cosine" if np.allclose(np.linalg.norm(queries, axis=1), 1) else "l2"
-    squares = np.array([max(each.values()) for each in find_nearest_rows([rows], queries, 20, 4)])
+    squares = np.array(
+        [
+            max(distances_by_key.values())
+            for distances_by_key in find_nearest_rows([rows], queries, 20, 4)
+        ]
+    )
     radii = squares / 2 if metric == "cosine" else np.sqrt(squares)
     options = {"metric": metric, "bounds": bounds, "group_size": GROUP_SIZE}
     return options, sample, rows[:MODEL_KEY_COUNT], queries, radii

@@ -112,7 +112,7 @@ def offer_rate(pool, options, urls, rate, duration):
         pool.submit(run_client, send_open_loop, *arguments, max_in_flight, seed)
         for seed in range(10, 10 + count)
     ]
-    samples = [each for future in futures for each in future.result()]
+    samples = [item for future in futures for item in future.result()]
     statuses, latencies, lags = np.transpose(samples)
     return statuses, latencies, lags, np.sum((statuses == 200) & (latencies <= LATENCY_TARGET))
 

@@ -173,7 +173,9 @@ def check_answers(options, unchecked):
     buckets = np.arange(len(vectors)) % BUCKET_COUNT
     if options.row_size == "realistic":
         sources = (format_loaded_source(row, "realistic") for row in range(len(vectors)))
-        sizes = np.fromiter((xxh3_64_intdigest(each.encode()) >> 32 for each in sources), np.int64)
+        sizes = np.fromiter(
+            (xxh3_64_intdigest(source.encode()) >> 32 for source in sources), np.int64
+        )
         buckets = sizes // BUCKET_WIDTH
     for query, selected, reply in unchecked:
         rows = np.flatnonzero((selected.start <= buckets) & (buckets < selected.stop))

@@ -55,7 +55,7 @@ def wait_until_ready(client):
 
 def read_cpu_time(processes):
     """Sum the scheduler's nanoseconds, because `cpu_times` counts in ticks of 10 ms."""
-    paths = (path for each in processes for path in Path(f"/proc/{each.pid}/task").iterdir())
+    paths = (path for process in processes for path in Path(f"/proc/{process.pid}/task").iterdir())
     return sum(int((path / "schedstat").read_text().split()[0]) for path in paths) / 1e9
 
 

@@ -186,7 +186,7 @@ def measure_join_memory():
 def delete_most_rows():
     with LocalCluster(3) as cluster:
         client, data_directory = connect_client(cluster), cluster.peers[0].data_dir
-        ids = [each for _ in range(4) for each in register_rows(client, 50_000, 1000)]
+        ids = [row_id for _ in range(4) for row_id in register_rows(client, 50_000, 1000)]
         print("MiB with 200,000 rows:", measure_directory(data_directory))
         client.delete_many(ids[2000:])
         time.sleep(60)

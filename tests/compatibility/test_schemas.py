@@ -31,11 +31,11 @@ def test_calls_and_log_commands_refuse_unknown_fields():
         for method in schemas.list_methods().values()
         if schemas.get_decoded_type(method.decode_reply) is not None
     ]
-    infos = [inspect.type_info(each) for each in types]
-    structs = [each for info in infos for each in getattr(info, "types", [info])]
+    infos = [inspect.type_info(checked_type) for checked_type in types]
+    structs = [member_type for info in infos for member_type in getattr(info, "types", [info])]
     lenient = {
-        each.cls.__name__
-        for each in structs
-        if isinstance(each, inspect.StructType) and not each.forbid_unknown_fields
+        struct.cls.__name__
+        for struct in structs
+        if isinstance(struct, inspect.StructType) and not struct.forbid_unknown_fields
     }
     assert not lenient, "these need forbid_unknown_fields=True"

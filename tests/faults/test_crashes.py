@@ -87,7 +87,7 @@ async def test_whole_group_is_down(start_exchange):
     await exchange.kill_peers(*get_members(dead_range))
 
     other_queries = asyncio.gather(
-        *(recorder.send_query(each.vector, timeout_ms=4000) for each in exchange.loaded_rows[:30])
+        *(recorder.send_query(row.vector, timeout_ms=4000) for row in exchange.loaded_rows[:30])
     )
     query, *refused_calls = await asyncio.gather(
         recorder.send_query(row.vector, timeout_ms=4000),

@@ -55,7 +55,7 @@ async def test_institution_outlasts_a_root_replacement_until_it_is_revoked(
         return {write.error_code or write.rows[0].error_code for write in writes} == {expected_code}
 
     def is_retired():
-        logs = (read_log(exchange, each) for each in exchange.running_names)
+        logs = (read_log(exchange, name) for name in exchange.running_names)
         return all("trusting the roots [1]" in log for log in logs)
 
     await wait_until(is_retired, "every peer has retired the old root")

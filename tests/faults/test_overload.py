@@ -66,7 +66,7 @@ async def monitor_leader(exchange, max_memory_growth):
     initial_memory = read_peak_memory(status["pid"])
     yield exchange.get_url(status["name"])
     await exchange.verify_promises()
-    assert {each["term"] for each in await exchange.fetch_statuses()} == {status["term"]}
+    assert {status["term"] for status in await exchange.fetch_statuses()} == {status["term"]}
     assert read_peak_memory(status["pid"]) - initial_memory < max_memory_growth
 
 

@@ -26,7 +26,7 @@ async def send_until_admitted(send_request, *arguments, expected_status=200, **o
 
 async def pause_during_write(exchange, key_range, name):
     """Pause `name` until a write is acknowledged, and resume it with reads in its sockets."""
-    other_names = [each for each in exchange.running_names if each != name]
+    other_names = [other_name for other_name in exchange.running_names if other_name != name]
     url = exchange.get_url(name)
     exchange.send_signal(signal.SIGSTOP, name)
     row = await exchange.write_to_range(key_range, url=exchange.get_url(other_names[0]))
@@ -76,7 +76,9 @@ async def test_one_peer_is_slow(start_exchange):
         await exchange.wait_for_progress(80)
         throttle_task.cancel()
     await exchange.verify_promises()
-    queries = [each for each in exchange.find_queries(start) if each.url != exchange.get_url(name)]
+    queries = [
+        query for query in exchange.find_queries(start) if query.url != exchange.get_url(name)
+    ]
     assert [query for query in queries if not query.is_complete] == []
     assert {status["term"] for status in await exchange.fetch_statuses()} == {term}
 

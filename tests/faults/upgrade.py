@@ -55,7 +55,7 @@ class RollingUpgrade:
 
     async def _fetch_range(self, group_id):
         ranges = await self._exchange.wait_until_healthy()
-        [key_range] = [each for each in ranges if each["group"] == group_id]
+        [key_range] = [ring_range for ring_range in ranges if ring_range["group"] == group_id]
         return key_range
 
     async def _list_outdated_members(self, group_id):
@@ -123,7 +123,7 @@ async def run_upgrade(output_directory, python):
         await exchange.start_load(LOADED_ROW_COUNT, 40, 20)
         exchange.recorder.timeout_ms = REQUEST_TIMEOUT_MS
         ranges = await wait_until(fetch_two_ranges, "the first range has split")
-        await RollingUpgrade(exchange, [each["group"] for each in ranges]).run_steps()
+        await RollingUpgrade(exchange, [ring_range["group"] for ring_range in ranges]).run_steps()
         assert not exchange.list_exited_names()
     finally:
         await exchange.close()

@@ -65,7 +65,9 @@ def test_overdue_registration_outlasts_one_sync_unless_cancelled(
         with Client(url, token=token) as client:
 
             def list_sources():
-                return {each.source for each in client.list_descriptors(publisher="lab")}
+                return {
+                    descriptor.source for descriptor in client.list_descriptors(publisher="lab")
+                }
 
             client.register_many([[0.25, 0.25]] * len(old_sources), old_sources)
             registration = OverdueRegistration(url, token)

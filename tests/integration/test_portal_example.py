@@ -56,7 +56,7 @@ def test_example_compiles_and_runs_on_a_cluster(tmp_path, monkeypatch):
             assert response.headers["Access-Control-Allow-Origin"] == "*"
         for name in ("generate", "check", "start"):
             lines = run_script(name, tmp_path, cluster.urls[0], cluster.token)
-        titles = sorted(each.metadata["title"] for each in client.list_descriptors())
+        titles = sorted(descriptor.metadata["title"] for descriptor in client.list_descriptors())
     assert titles == ["Glacier lakes", "Sea ice"]
     assert lines == [
         "Related: Glaciers, Tides",

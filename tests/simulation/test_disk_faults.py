@@ -127,8 +127,8 @@ def test_peer_that_reboots_just_after_replacing_its_lost_disk(peer_count, delay)
     async def lose_disk(controller):
         _, node, *others = get_voters(controller)
         stopped = others[:1] if peer_count == 5 else []
-        for each in (node, *stopped):
-            each.kill()
+        for other_node in (node, *stopped):
+            other_node.kill()
         node.drive.wipe()
         node.start()
         await controller.exchange.wait_until(
@@ -327,7 +327,7 @@ async def test_empty_clone_cannot_vote_away_the_last_copy_of_a_write(controller)
 async def test_offer_for_a_split_does_not_end_a_membership_that_an_invitation_began(controller):
     own_id, other_id = controller.get_group_ids()
     voters = controller.get_voters(own_id)
-    [node] = (each for each in controller.exchange.get_group_nodes(own_id) if each not in voters)
+    [node] = (node for node in controller.exchange.get_group_nodes(own_id) if node not in voters)
     membership, identity = node.peer.membership, node.replica.identity
 
     async def offer_and_accept_invitation():

@@ -18,7 +18,9 @@ def synchronise_clocks(controller):
 
 async def find_failed_checks(node):
     findings = await node.process.run(node.peer.doctor.run_checks())
-    return {each.check for each in findings if each.outcome in ("failed", "warning")} - {"status"}
+    return {finding.check for finding in findings if finding.outcome in ("failed", "warning")} - {
+        "status"
+    }
 
 
 @pytest.mark.parametrize(

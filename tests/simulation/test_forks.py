@@ -37,7 +37,8 @@ async def demote_nodes(controller, nodes):
         node.kill()
         await controller.exchange.wait_until(
             lambda node=node: all(
-                node not in controller.get_voters(each) for each in controller.get_group_ids()
+                node not in controller.get_voters(group_id)
+                for group_id in controller.get_group_ids()
             )
         )
     start_nodes(nodes)
@@ -85,7 +86,7 @@ def test_fork_of_a_group_that_has_merged_away_ends():
         exchange, [first_id] = controller.exchange, controller.get_group_ids()
         await controller.complete_handoff("split", first_id)
         await exchange.wait_until_converged()
-        [other_id] = (each for each in controller.get_group_ids() if each != first_id)
+        [other_id] = (group_id for group_id in controller.get_group_ids() if group_id != first_id)
         await controller.complete_handoff("merge", first_id, other_id)
         await exchange.wait_until_converged()
         await demote_nodes(controller, founders)

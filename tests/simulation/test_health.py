@@ -319,7 +319,7 @@ async def test_leader_with_a_tenth_of_a_core_hands_over(controller):
         await send_queries(controller, [leader], rate=200, duration=MAX_STALL)
     assert leader.replica.log.reported_impairment is Impairment.CPU_STARVED
     assert not leader.is_leader
-    assert any("this peer is impaired" in each for each in leader.peer.get_status().warnings)
+    assert any("this peer is impaired" in warning for warning in leader.peer.get_status().warnings)
     leader.process.set_cpu_share(1.0)
     await asyncio.sleep(3)  # Until the shedding has ended.
 

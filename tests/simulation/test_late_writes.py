@@ -317,21 +317,24 @@ def test_record_from_the_future_neither_supersedes_nor_hides_a_write(max_part_co
     async def script(controller):
         client, voters = controller.client, controller.get_voters(controller.get_group_ids()[0])
         node, keys = voters[0], client.history.keys[:2]
-        for each in voters:
-            each.host.wall_clock_error = 7200
+        for voter in voters:
+            voter.host.wall_clock_error = 7200
         await asyncio.sleep(5.0)
         runtime = node.peer.runtime
         for key in keys:
             request_id = generate_request_id(runtime.get_wall_time(), runtime.rng)
             with mock.patch.object(client, "_generate_request_id", return_value=request_id):
                 await controller.update_key(key, node)
-        for each in voters:
-            each.host.synchronize_wall_clock()
+        for voter in voters:
+            voter.host.synchronize_wall_clock()
         await asyncio.sleep(10.0)
         deletions = [client.create_deletion([key], None) for key in keys]
         await asyncio.sleep(20.0)
         await controller.update_key(keys[1], node)
-        assert [await client.send_write(each, node=node) for each in deletions] == [True, False]
+        assert [await client.send_write(deletion, node=node) for deletion in deletions] == [
+            True,
+            False,
+        ]
 
     with mock.patch.object(record_run, "MAX_PART_COUNT", max_part_count):
         run_script(script, (5,), request_rate=0.001)

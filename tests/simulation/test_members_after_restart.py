@@ -40,7 +40,7 @@ def run_after_restart(check_peers, has_missed_change=False):
 
 
 def list_voters(peer):
-    return [name for each in describe_ring(peer).ranges for name in each.voters]
+    return [name for ring_range in describe_ring(peer).ranges for name in ring_range.voters]
 
 
 def test_member_names_the_voters_of_its_log():

@@ -73,11 +73,11 @@ async def test_only_queries_that_need_a_dead_range_are_partial(controller):
     client, dead_nodes = controller.client, controller.get_voters(dead_id)
     node, dead_interval = controller.get_voters(own_id)[0], controller.get_interval(dead_id)
     near, far = (
-        client.history.get_vector(controller.get_key(controller.get_interval(each)))
-        for each in (dead_id, own_id)
+        client.history.get_vector(controller.get_key(controller.get_interval(group_id)))
+        for group_id in (dead_id, own_id)
     )
-    for each in dead_nodes:
-        each.kill()
+    for dead_node in dead_nodes:
+        dead_node.kill()
     queries = [(near, 5, ALL_ROWS), (far, 1, ALL_ROWS), (far, 1, {"filter": {"source": ""}})]
     answers = await client.query_many(queries, node=node)
     assert [answer.missing for answer in answers] == [[dead_interval], [], [dead_interval]]
@@ -179,7 +179,9 @@ async def test_only_reads_that_a_pending_write_could_change_wait_for_it(controll
     leader, *followers = controller.get_voters(group_id)
     key = controller.get_key(KEY_SPACE)
     [answer] = await client.query_many([(client.history.get_vector(key), 20, {})])
-    near, far = ((client.history.get_vector(each), 1, {}) for each in (key, answer.hits[-1][1]))
+    near, far = (
+        (client.history.get_vector(query_key), 1, {}) for query_key in (key, answer.hits[-1][1])
+    )
     update = client.create_update(key)
     publisher = json.loads(update.writes[0].payload)["publisher"]
     write = asyncio.create_task(controller.send_write(update, leader))
@@ -193,7 +195,7 @@ async def test_only_reads_that_a_pending_write_could_change_wait_for_it(controll
             followers[0].peer.coordinator.count_descriptors(publisher, SHORT_TIMEOUT),
             return_exceptions=True,
         )
-        assert [bool(each and not each.missing) for each in answers] == [False, True] * 2
+        assert [bool(answer and not answer.missing) for answer in answers] == [False, True] * 2
         assert not controller.exchange.counters["selections.overloaded"]
         assert (other_count, type(own_count)) == ({}, UnavailableError)
     leader.start()

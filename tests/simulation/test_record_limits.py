@@ -47,7 +47,7 @@ class Publisher:
         scoped_id = add_request_scope(request_id or self.generate_id(), self.name)
         deletion = self.node.peer.coordinator.delete(keys, self.name, scoped_id, timeout)
         results = await self.node.process.run(deletion)
-        return {each if isinstance(each, RowOutcome) else type(each) for each in results}
+        return {result if isinstance(result, RowOutcome) else type(result) for result in results}
 
     async def cancel_request(self, keys, request_id):
         scoped_id = add_request_scope(request_id, self.name)

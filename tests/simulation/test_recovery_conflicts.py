@@ -51,7 +51,13 @@ async def recover_without_informing(harness, founder):
 
 async def grow_group(harness, member):
     with mock.patch.object(harness.exchange, "choose_seeds", lambda _: [member.address]):
-        while sum(each.is_voter for each in get_replica(member).log.configuration.members) < 5:
+        while (
+            sum(
+                other_member.is_voter
+                for other_member in get_replica(member).log.configuration.members
+            )
+            < 5
+        ):
             harness.add_nodes(1)
             await asyncio.sleep(LEADER_LOSS_DELAY)
 

@@ -44,7 +44,7 @@ def test_restarted_peer_has_all_landmarks_once_it_is_ready(seed):
         landmarks = node.peer.coordinator._context.landmarks
         assert landmarks.is_predicting
         assert landmarks._entries.keys() == set(controller.get_group_ids())
-        assert sum(each.landmarks.row_count for each in landmarks._entries.values()) == 300
+        assert sum(entry.landmarks.row_count for entry in landmarks._entries.values()) == 300
 
     run_script(check_landmarks, (5, 5), seed=seed, region_count=3)
 
@@ -121,7 +121,7 @@ def test_landmarks_are_complete_soon_after_a_restart_of_all_peers(seed):
         await controller.exchange.wait_until(lambda: all(node.is_ready for node in nodes), 0.01)
         await asyncio.sleep(7)
         caches = [node.peer.coordinator.landmarks._entries.values() for node in nodes]
-        row_counts = [sum(each.landmarks.row_count for each in cache) for cache in caches]
+        row_counts = [sum(entry.landmarks.row_count for entry in cache) for cache in caches]
         assert row_counts == [300] * len(nodes)
 
     run_script(check_landmarks, (5, 5), seed=seed, region_count=3)

@@ -43,7 +43,7 @@ async def scan_replica(caller, reader, interval):
 
 @define_script_test(5, 5)
 async def test_scan_that_starts_before_the_owned_keys_is_redirected(controller):
-    low, high = (controller.get_voters(each)[0] for each in controller.get_group_ids())
+    low, high = (controller.get_voters(group_id)[0] for group_id in controller.get_group_ids())
     assert isinstance(await scan_replica(low, high, KEY_SPACE), Redirect)
 
 

@@ -39,9 +39,9 @@ def test_promises_hold_under_faults(seed, peer_count):
 
 def test_random_scenarios_draw_limits_unwilling_peers_and_slow_links():
     scenarios = list(map(generate_scenario, range(100)))
-    assert sum(each.no_vote_fraction > 0 for each in scenarios) >= 10
-    assert sum(each.has_resource_limits for each in scenarios) >= 10
-    slow = [each for each in scenarios if each.link_bytes_per_second]
+    assert sum(scenario.no_vote_fraction > 0 for scenario in scenarios) >= 10
+    assert sum(scenario.has_resource_limits for scenario in scenarios) >= 10
+    slow = [scenario for scenario in scenarios if scenario.link_bytes_per_second]
     assert len(slow) >= 5
     for scenario in slow:
         assert scenario.link_bytes_per_second <= 10e6 / 8
@@ -62,7 +62,7 @@ def test_damage_beyond_the_limits_of_service_gives_no_wrong_answer(seed):
 def test_rollbacks_beyond_the_fault_model_lose_nothing(name):
     options = {"peer_count": 7, "founder_fraction": 0.0, "duration": 15.0, "request_rate": 3.0}
     scenarios = (generate_scenario(x, faults=(), recovery_fault=name, **options) for x in range(3))
-    assert sum(run_scenario(each).counters[f"fault.{name}"] for each in scenarios) > 0
+    assert sum(run_scenario(scenario).counters[f"fault.{name}"] for scenario in scenarios) > 0
 
 
 @pytest.mark.parametrize("seed", [51, 55])

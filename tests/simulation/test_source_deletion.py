@@ -95,7 +95,9 @@ async def test_key_whose_deletion_is_on_only_two_disks_is_not_reported_as_delete
     *wiped, survivor = controller.get_voters(portal.group_ids[1])
     interval = controller.get_interval(portal.group_ids[1])
     requests = (client.create_source_deletion("lab", "s") for _ in range(100))
-    request = next(each for each in requests if compute_guard_key(each.id, None) not in interval)
+    request = next(
+        request for request in requests if compute_guard_key(request.id, None) not in interval
+    )
     survivor.kill()
     assert not await client.send_source_deletion(request, 3.0, portal.node)
     assert not any(len(node.replica.state.table.get_rows(key)) for node in wiped)

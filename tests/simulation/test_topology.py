@@ -90,7 +90,7 @@ async def run_requests_and_election(exchange):
     traffic.stop()
     await asyncio.sleep(2)
     assert not leader.is_leader
-    assert traffic.writes and not any(each.miss for each in traffic.queries + traffic.writes)
+    assert traffic.writes and not any(request.miss for request in traffic.queries + traffic.writes)
     leader_names = {node.name for node in exchange.nodes.values() if node.is_leader}
     return list_links(exchange) - links, leader_names | {leader.name}
 
@@ -105,7 +105,9 @@ async def test_requests_to_a_range_without_a_quorum_open_few_links(exchange):
     traffic.start()
     await asyncio.sleep(10)
     traffic.stop()
-    assert any(each.miss for each in traffic.queries) and any(each.miss for each in traffic.writes)
+    assert any(query.miss for query in traffic.queries) and any(
+        write.miss for write in traffic.writes
+    )
     # Each link is listed twice. Dialing the group's other members would take 5 for each peer.
     assert len(list_links(exchange) - links) // 2 <= 2 * len(exchange.nodes)
 

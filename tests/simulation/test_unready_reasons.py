@@ -11,8 +11,8 @@ async def test_young_group_without_a_leader_says_so(controller):
     handoff = await controller.complete_handoff("split", controller.get_group_ids()[0])
     node, *others = controller.get_voters(handoff.target.group_id)
     await asyncio.sleep(5.0)
-    for each in (node, *others):
-        each.kill()
+    for other_node in (node, *others):
+        other_node.kill()
     node.start()
     await asyncio.sleep(30.0)
     assert "no leader" in node.peer.get_status().unready_reason

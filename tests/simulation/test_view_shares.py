@@ -43,7 +43,9 @@ async def check_light_client_is_answered(
         await asyncio.sleep(2.0)
         answers = await send_batch(light_node or nodes[0], "light", light_timeout)
         await load
-    assert all(isinstance(each, QueryAnswer) and not each.missing for each in answers), answers
+    assert all(isinstance(answer, QueryAnswer) and not answer.missing for answer in answers), (
+        answers
+    )
 
 
 @define_script_test(5)

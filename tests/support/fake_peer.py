@@ -121,7 +121,7 @@ class FakeCoordinator:
         self, start, limit, publisher, source, timeout, needs_copies=False, end=KEY_SPACE_END
     ):
         self._record_call(timeout)
-        if any(Interval(start, end).overlaps(each) for each in self.unreachable):
+        if any(Interval(start, end).overlaps(interval) for interval in self.unreachable):
             raise UnavailableError("a range is unreachable")
         if needs_copies and self.durability_error:
             raise self.durability_error
@@ -158,7 +158,7 @@ class FakeCoordinator:
         return Counter(name for name in names if publisher in (None, name))
 
     async def check_deletions(self, since, skipped, allows_partial, timeout):
-        missing = [each for each in self.unreachable if each not in skipped]
+        missing = [interval for interval in self.unreachable if interval not in skipped]
         if missing and not allows_partial:
             raise UnavailableError("a range is unreachable")
         names = None if since is None else sorted(set(self.deleting_publishers[since[1] :]))

@@ -26,7 +26,9 @@ def build_report(name, group_id=1, position=(1, 10), recoveries=(), **changes):
 
 
 def build_replies(*reports):
-    return {each.peer.name: SurveyReply(each.peer, each, [], [], 0, 0.0, {}) for each in reports}
+    return {
+        report.peer.name: SurveyReply(report.peer, report, [], [], 0, 0.0, {}) for report in reports
+    }
 
 
 def build_state(interval=KEY_SPACE, generation=1, outgoing=None, incoming=None):

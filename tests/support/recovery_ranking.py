@@ -8,7 +8,7 @@ from topicring.recovery.survey import Survey, SurveyedGroup
 
 
 def choose_copy(holders, fences=(), kept_names=(), groups=()):
-    reports = [*(each.member for each in holders), *(group.best for group in groups)]
+    reports = [*(holder.member for holder in holders), *(group.best for group in groups)]
     survey = Survey(build_replies(*reports), [], list(groups), list(fences))
     [choice] = choose_copies([HIGH], list(list_copies(holders)), survey, kept_names)
     return choice

@@ -114,7 +114,7 @@ def _limit_moves(
     aligned = set(goals)
     for target, goal in moves:
         run = _find_run(edges, goals, max(index, target))
-        gain = sum(edges[each] not in aligned for each in run)
+        gain = sum(edges[edge_index] not in aligned for edge_index in run)
         if distances[run].sum() > MAX_COST_RATIO * mean_size * gain:
             continue
         distance = distances[max(index, target)]
@@ -134,7 +134,7 @@ def _limit_moves(
 
 def _find_run(edges: list[bytes], goals: list[bytes], boundary: int) -> list[int]:
     """Return the consecutive boundaries around `boundary` that are not at their goals."""
-    runs = groupby(range(len(edges)), lambda each: edges[each] == goals[each])
+    runs = groupby(range(len(edges)), lambda edge_index: edges[edge_index] == goals[edge_index])
     return next(run for run in (list(members) for _, members in runs) if boundary in run)
 
 

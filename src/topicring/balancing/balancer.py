@@ -373,11 +373,11 @@ def _propose_repair_merge(
     donated_count = sum(count for (_, recipient), count in donations.items() if recipient == index)
     records = view.records
     ranks = {
-        each: (failures.rank_partner(records[each]), view.sizes[each])
-        for each in view.get_neighbours(index)
-        if view.is_idle(each)
-        and not view.is_leaderless[each]
-        and can_adopt_keys(records[index].members, records[each].members)
+        neighbour: (failures.rank_partner(records[neighbour]), view.sizes[neighbour])
+        for neighbour in view.get_neighbours(index)
+        if view.is_idle(neighbour)
+        and not view.is_leaderless[neighbour]
+        and can_adopt_keys(records[index].members, records[neighbour].members)
     }
     if view.live_counts[index] + donated_count < VOTER_COUNT and ranks:
         target = records[min(ranks, key=ranks.__getitem__)]
@@ -391,9 +391,9 @@ def _propose_release_merge(
     records, recipients = view.records, {recipient for _, recipient in donations}
     if not any(
         count < VOTER_COUNT
-        and not (each in recipients or view.is_leaderless[each])
-        and would_merge_exclude_peers(records[each], records)
-        for each, count in enumerate(view.live_counts)
+        and not (range_index in recipients or view.is_leaderless[range_index])
+        and would_merge_exclude_peers(records[range_index], records)
+        for range_index, count in enumerate(view.live_counts)
     ):
         return
     pairs = [
@@ -401,8 +401,8 @@ def _propose_release_merge(
         for source in range(len(records))
         for target in view.get_neighbours(source)
         if all(
-            view.live_counts[each] >= VOTER_COUNT and not view.is_leaderless[each]
-            for each in (source, target)
+            view.live_counts[side] >= VOTER_COUNT and not view.is_leaderless[side]
+            for side in (source, target)
         )
     ]
     if pairs and pairs[0][0] == index and view.is_idle(pairs[0][1]):

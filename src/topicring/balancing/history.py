@@ -108,12 +108,12 @@ class RingHistory:
             samples.popleft()
         recent = [sample for sample in samples if sample.time >= now - TRANSIT_WINDOW]
         min_count = min(
-            compute_range_count(view.manifest, max(each.live_count for each in recent)),
-            max(1, max(each.eligible_voter_count for each in recent) // VOTER_COUNT),
+            compute_range_count(view.manifest, max(sample.live_count for sample in recent)),
+            max(1, max(sample.eligible_voter_count for sample in recent) // VOTER_COUNT),
         )
-        peak_count = max(each.member_count for each in samples)
+        peak_count = max(sample.member_count for sample in samples)
         max_count = compute_range_count(view.manifest, int(SHRINK_MARGIN * peak_count))
-        eligible_peak_count = max(each.eligible_member_count for each in samples)
+        eligible_peak_count = max(sample.eligible_member_count for sample in samples)
         max_count = min(max_count, _compute_voting_limit(view, peak_count, eligible_peak_count))
         spare_ids = self._find_missing_groups(view, now)
         spare_count = max(0, min(len(spare_ids), max_count - view.range_count))

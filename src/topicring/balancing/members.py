@@ -154,7 +154,7 @@ def plan_donations(
     ]
 
     def subtract_missing(required: Sequence[int]) -> list[int]:
-        return [max(1, each) for each in map(operator.sub, required, missing_counts)]
+        return [max(1, count) for count in map(operator.sub, required, missing_counts)]
 
     fill_quotas(subtract_missing(quotas.for_size), floors=quotas.retained)
     for required, moves_per_range in (
@@ -192,8 +192,8 @@ def count_donors(view: RingView, recipient: int) -> int:
     spread = Spread(get_expected_members(view.records[recipient]))
     return sum(
         any(
-            not each.is_voter and spread.compute_gain(each.peer)
-            for each in get_live_members(record)
+            not member.is_voter and spread.compute_gain(member.peer)
+            for member in get_live_members(record)
         )
         for record in view.records
     )

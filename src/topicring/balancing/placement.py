@@ -148,7 +148,7 @@ def find_spreading_replacement(
 ) -> Replacement | None:
     """Return the replacement of a voter that most improves the voters' spread, if any does."""
     voters = [member for member in members if member.is_voter]
-    learners = [each for each in members if not (each.is_voter or each.peer.avoids_voting)]
+    learners = [member for member in members if not (member.is_voter or member.peer.avoids_voting)]
     aliases = find_region_aliases([*voters, *learners])
     gains = {}
     for voter in voters:
@@ -172,7 +172,7 @@ def choose_split_members(states: Sequence[MemberState], count: int) -> tuple[Mem
     if founders is None:
         return None
     founder_ids = {founder.id for founder in founders}
-    if _has_oldest_release([each for each in members if each.id not in founder_ids], members):
+    if _has_oldest_release([member for member in members if member.id not in founder_ids], members):
         return founders
     kept = min(reversed(founders), key=lambda founder: founder.peer.version)
     others = [state for state in states if state.member.id != kept.id]
@@ -187,7 +187,7 @@ def _has_oldest_release(staying: Sequence[Member], members: Sequence[Member]) ->
 def _choose_founders(states: Sequence[MemberState], count: int) -> tuple[Member, ...] | None:
     caught_up = [state for state in states if state.member.is_voter or state.is_healthy]
     voter_count = min(count, VOTER_COUNT)
-    willing = [each for each in caught_up if not each.member.peer.avoids_voting]
+    willing = [state for state in caught_up if not state.member.peer.avoids_voting]
     voters = _choose_moved_learners(willing, voter_count, destination=())
     remaining = [state for state in states if state.member not in voters]
     learners = _choose_moved_learners(remaining, count - len(voters), destination=voters)
@@ -216,7 +216,7 @@ def choose_donated_members(
     """Return up to `count` learners to move to `target`; only those of `region`, if it is given."""
     version = target.protocol_version
     states = [
-        each for each in states if each.member.is_voter or each.member.peer.version >= version
+        state for state in states if state.member.is_voter or state.member.peer.version >= version
     ]
     if for_voting:
         states = [state for state in states if not state.member.peer.avoids_voting]
@@ -277,11 +277,15 @@ def _choose_voter_change(
     superseded_ids, returning_ids = _find_superseded_ids(states), _find_returning_ids(states)
     voters = [state for state in states if state.member.is_voter]
     followers = [state for state in voters if state.member.id != leader_id]
-    failed = [each for each in followers if each.has_failed or each.member.id in superseded_ids]
+    failed = [
+        follower
+        for follower in followers
+        if follower.has_failed or follower.member.id in superseded_ids
+    ]
     failed.sort(key=lambda state: state.is_reachable and state.member.id not in superseded_ids)
     leaving = [state for state in followers if state.is_leaving and state.is_reachable]
     # Such a voter may turn out to have failed.
-    suspects = [each for each in voters if not (each.is_healthy or each in failed + leaving)]
+    suspects = [voter for voter in voters if not (voter.is_healthy or voter in failed + leaving)]
     learners = [state for state in _get_staying_states(states) if not state.member.is_voter]
     healthy = [state for state in learners if state.is_healthy]
     candidates = [state for state in healthy if state.member.id not in returning_ids]
@@ -317,7 +321,7 @@ def _choose_voter_change(
             if is_splitting:
                 return _find_split_replacement(staying, proven, leader_id)
             return find_spreading_replacement([*staying, *proven], leader_id)
-    elif can_shrink and leaving and not suspects and all(each.is_faulty for each in learners):
+    elif can_shrink and leaving and not suspects and all(learner.is_faulty for learner in learners):
         healthy_count = sum(s.is_healthy and s not in failed + leaving[:1] for s in voters)
         if healthy_count >= COPY_COUNT:
             # A failed voter goes first: 3 healthy voters of 4 would survive no further failure.
@@ -331,7 +335,7 @@ def _find_split_replacement(
     """Return the replacement that best spreads both `voters` and the founders among `learners`."""
     members = [*voters, *learners]
     kinds = [
-        each for each in DOMAIN_KINDS if not count_missing_voters(members, each, group_count=2)
+        kind for kind in DOMAIN_KINDS if not count_missing_voters(members, kind, group_count=2)
     ]
 
     def is_blocked(staying: Sequence[Member]) -> bool:

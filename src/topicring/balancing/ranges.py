@@ -119,7 +119,7 @@ def plan_ranges(view: RingView, limits: RangeLimits, stalled_ids: Container[Grou
     budget -= sum(plan.piece_counts) - len(plan.piece_counts)
     merges = _find_merges(view, plan, available)
     surplus_count = max(0, min(budget, view.range_count - limits.max_count))
-    plan.merge_targets = {each.source: each.target for each in islice(merges, surplus_count)}
+    plan.merge_targets = {merge.source: merge.target for merge in islice(merges, surplus_count)}
     budget -= len(plan.merge_targets)
     usable = [index for index in indices if not is_stalled[index]]
     splits = sorted(_find_splits(view, plan, usable, limits.trigger_ratio), reverse=True)
@@ -218,7 +218,9 @@ def _add_pieces(
     max_counts = [math.inf] * len(weights)
     if (tiles := view.tiles) and not view.has_data:
         total_count = view.range_count + count
-        if aligned_count := next((each for each in tiles.aligned_counts if each >= total_count), 0):
+        if aligned_count := next(
+            (count for count in tiles.aligned_counts if count >= total_count), 0
+        ):
             weights = _measure_spans(view, tiles)
             plan.expected_shares = [span / tiles.count for span in weights]
             # No range may take the pieces of another, even of a stalled one or of a new one that
@@ -270,7 +272,7 @@ def _find_splits(
             if not view.is_idle(index) and size < 2 * FILL_RATIO * view.mean_size:
                 continue  # The shift in progress may suffice.
             neighbours = view.get_neighbours(index)
-            can_shift = all(_can_combine_writes(view, index, each) for each in neighbours)
+            can_shift = all(_can_combine_writes(view, index, neighbour) for neighbour in neighbours)
             for piece_count in range(plan.piece_counts[index], MAX_PIECE_COUNT):
                 excess = size - piece_count * FILL_RATIO * view.mean_size
                 cost = compute_spill_cost(view, index, excess, len(view.sizes))

@@ -30,7 +30,9 @@ class RegionMove(NamedTuple):
 
 def plan_region_moves(view: RingView, quotas: MemberQuotas) -> list[RegionMove]:
     """Return moves of one learner each. No donor falls below its quota."""
-    counts = [Counter(m.peer.region for m in get_expected_members(each)) for each in view.records]
+    counts = [
+        Counter(m.peer.region for m in get_expected_members(record)) for record in view.records
+    ]
     sizes = list(view.live_counts)
     is_exact = len(counts) >= MIN_EXACT_RANGE_COUNT
     move_limit = math.ceil(MOVES_PER_RANGE * len(counts)) if view.has_data else None

@@ -17,14 +17,14 @@ def find_critical_domains(voters: Sequence[Member]) -> dict[str, str]:
     return {
         kind: domain
         for kind in DOMAIN_KINDS
-        for domain, count in Counter(getattr(each.peer, kind) for each in voters).most_common(1)
+        for domain, count in Counter(getattr(voter.peer, kind) for voter in voters).most_common(1)
         if count > spare_count
     }
 
 
 def count_missing_voters(candidates: Sequence[Member], kind: str, group_count: int = 1) -> int:
     """Return how many voters of `group_count` groups exceed the limit of a `kind` of domain."""
-    counts = Counter(getattr(each.peer, kind) for each in candidates).values()
+    counts = Counter(getattr(candidate.peer, kind) for candidate in candidates).values()
     eligible_count = sum(min(count, group_count * MAX_VOTERS_PER_DOMAIN) for count in counts)
     return max(0, group_count * VOTER_COUNT - eligible_count)
 

@@ -113,10 +113,11 @@ class RingView:
         self.protocol_versions = [record.protocol_version for record in self.records]
         self.eligible_voter_counts = list(map(_count_eligible_members, self.records))
         self.ineligible_voter_count = sum(
-            len(get_live_members(each)) - _count_eligible_members(each) for each in records.values()
+            len(get_live_members(record)) - _count_eligible_members(record)
+            for record in records.values()
         )
-        reports = {each for record in records.values() for each in record.load.leaderless_groups}
-        self.is_leaderless = [(each.group_id, each.term) in reports for each in self.records]
+        reports = {group for record in records.values() for group in record.load.leaderless_groups}
+        self.is_leaderless = [(record.group_id, record.term) in reports for record in self.records]
 
         write_rates = [record.load.write_rate for record in self.records]
         self.write_limit = max(

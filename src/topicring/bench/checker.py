@@ -78,7 +78,7 @@ class _WrittenRegisters:
         self.row_size = settings.row_size
         self._by_source = {write.source: self._create_register(write) for write in writes}
         self.own = list(self._by_source.values())
-        self.vectors = np.array([each.vector for each in self.own], np.float32).reshape(
+        self.vectors = np.array([register.vector for register in self.own], np.float32).reshape(
             -1, DIMENSIONS
         )
 
@@ -137,7 +137,7 @@ def _check_answer(
     span = Span(answer.sent_at, answer.answered_at)
     yield from _classify_violations(reads.check_hits(query, hits, span))
     near = list(loaded.values())
-    vectors = np.array([each.vector for each in near], np.float32).reshape(-1, DIMENSIONS)
+    vectors = np.array([register.vector for register in near], np.float32).reshape(-1, DIMENSIONS)
     distances = compute_distances(np.vstack([vectors, written.vectors]), query.vector, query.metric)
     near += written.own
     indexes = np.flatnonzero(distances <= reads.get_last_rank(query, hits)[0]).tolist()

@@ -117,8 +117,8 @@ def _resolve_institution(authority: Authority, name: str, given: str | None, out
     if authority.institution:
         return given or ""
     issuances = authority.read_issuances()
-    institutions = {each.peer_name: each.institution for each in authority.read_subjects()}
-    is_issued = any(each.is_peer and each.name == name for each in issuances)
+    institutions = {subject.peer_name: subject.institution for subject in authority.read_subjects()}
+    is_issued = any(issuance.is_peer and issuance.name == name for issuance in issuances)
     previous = institutions.get(name) if is_issued else None
     if previous is None and path_exists(output):
         with contextlib.suppress(InvalidRequestError):
@@ -132,7 +132,7 @@ def _resolve_institution(authority: Authority, name: str, given: str | None, out
                 "--institution, or --institution '' if it has none"
             )
         return previous or ""
-    known_names = {each.name for each in issuances if each.institution_digest}
+    known_names = {issuance.name for issuance in issuances if issuance.institution_digest}
     known_names |= authority.read_revocations().institutions
     if given not in (previous, given.lower()) and given.lower() in known_names:
         raise InvalidRequestError(f"--institution must be spelled {given.lower()}, got {given!r}")

@@ -92,7 +92,7 @@ async def _bootstrap_ring(
     earlier_ring = read_ring_file(authority)
     needs_ticket = check_declarations(authority, earlier_ring, first_ring, replace_ring)
     earlier_ids = (*earlier_ring.replaced_ids, earlier_ring.ring_id) if earlier_ring else ()
-    replaced_ids = [int(each, 16) for each in earlier_ids[-_MAX_ANNOUNCED_RING_IDS:]]
+    replaced_ids = [int(ring_id, 16) for ring_id in earlier_ids[-_MAX_ANNOUNCED_RING_IDS:]]
 
     def record_ring(ring_id: RingId, is_confirmed: bool) -> None:
         ring = RingFile(f"{ring_id:016x}", tuple(addresses), is_confirmed, earlier_ids)

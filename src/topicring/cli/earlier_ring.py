@@ -35,9 +35,9 @@ async def check_ring_is_gone(
         names = Renewer(authority).list_outdated_peers(revocations, is_forced=True)
         names -= {peer.name for peer in empty_peers.values()}
         names |= {
-            f"the peers of institution {each.name}"
-            for each in authority.read_issuances()
-            if each.institution_digest and each.name not in revocations.institutions
+            f"the peers of institution {issuance.name}"
+            for issuance in authority.read_issuances()
+            if issuance.institution_digest and issuance.name not in revocations.institutions
         }
         unverified = sorted(names) or unverified
     if unverified:

@@ -99,7 +99,7 @@ def run_export(
         )
         # A message in the same file would corrupt the export. `nohup` merges both streams.
         is_in_stdout, is_in_stderr = (
-            _is_same_file(file, each) for each in (sys.stdout, sys.stderr)
+            _is_same_file(file, stream) for stream in (sys.stdout, sys.stderr)
         )
     record = result.record
     if as_json and not is_in_stdout:

@@ -367,7 +367,7 @@ def _describe_plan(
         report.lines.append(f"{subject}: {_format_counts(counts)}.")
     if plan.publisher is None:
         report.fields["publishers"] = changes = plan.count_publisher_changes()
-        report.lines += [f"  {name}: {_format_counts(each)}." for name, each in changes.items()]
+        report.lines += [f"  {name}: {_format_counts(counts)}." for name, counts in changes.items()]
     if count := plan.uncovered_count:
         reason = plan.coverage.defect or "they are outside its selection or its proof"
         line = f"Descriptors kept although the export lacks them, because {reason}: {count:,}."

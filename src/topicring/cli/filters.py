@@ -112,7 +112,10 @@ def check_field_names(
 
 def _find_similar_field(name: str, fields: Collection[str]) -> str | None:
     """A field is also similar with an operator or a member after it, as in `year_gte`."""
-    folded_name, fields_by_key = name.casefold(), {each.casefold(): each for each in sorted(fields)}
+    folded_name, fields_by_key = (
+        name.casefold(),
+        {field.casefold(): field for field in sorted(fields)},
+    )
     keys = difflib.get_close_matches(folded_name, fields_by_key, 1, _MIN_FIELD_SIMILARITY)
     keys += [key for key in fields_by_key if re.match(rf"{re.escape(key)}[\W_]", folded_name)]
     return fields_by_key[keys[0]] if keys else None
@@ -148,8 +151,12 @@ def _find_advice(text: str) -> str | None:
         return f"for this time in any spelling, write {_format_filter(key, bounds)}"
     if expected_format := find_expected_format(value):
         return f"write {expected_format}"
-    advice = (each for pattern, each in _ADVICE.items() if re.search(pattern, text[:1000], re.I))
-    return next((_insert_key(each, key) for each in advice), None)
+    advice = (
+        suggestion
+        for pattern, suggestion in _ADVICE.items()
+        if re.search(pattern, text[:1000], re.I)
+    )
+    return next((_insert_key(suggestion, key) for suggestion in advice), None)
 
 
 def _insert_key(advice: str, key: str) -> str:

@@ -134,7 +134,9 @@ def _describe_takeover(takeover: TakeoverReport) -> Iterator[str]:
     else:
         yield f"The group of {takeover.peer} ends any blocked handoff and owns {takeover.range}."
     sources = [(interval, takeover.peer) for interval in takeover.restored_ranges]
-    for interval, name in sources + [(each.range, each.peer) for each in takeover.imports]:
+    for interval, name in sources + [
+        (imported.range, imported.peer) for imported in takeover.imports
+    ]:
         yield f"  {interval} reverts to the copy on {name}."
         yield "  MAY BE LOST: registrations and deletions that only other peers have stored."
     for interval in takeover.empty_ranges:

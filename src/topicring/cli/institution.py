@@ -58,7 +58,9 @@ def admit_institution(
         f"The exchange's fingerprint is {_compute_exchange_fingerprint(authority)}."
     )
     publishers = {issuance.name for issuance in authority.read_issuances() if issuance.token_id}
-    if covered := sorted(each for each in publishers if is_own_publisher(each, name)):
+    if covered := sorted(
+        publisher for publisher in publishers if is_own_publisher(publisher, name)
+    ):
         click.echo(f"It can then issue tokens for these existing publishers: {', '.join(covered)}")
     if needs_reissue:
         click.echo(

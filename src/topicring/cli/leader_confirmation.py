@@ -41,7 +41,7 @@ async def is_leader_confirmed(
     targets = [(peer, record.group_id) for record in own_records] or random.sample(
         leaders, min(len(leaders), _MAX_ASKED_LEADER_COUNT)
     )
-    return any(await gather_results(*(_ask_member(endpoint, peer, *each) for each in targets)))
+    return any(await gather_results(*(_ask_member(endpoint, peer, *target) for target in targets)))
 
 
 async def _ask_member(endpoint: Endpoint, peer: PeerInfo, member: PeerInfo, group_id: int) -> bool:

@@ -209,7 +209,7 @@ def _are_peers_stopped(cluster: ClusterState, report: RecoveryReport) -> bool:
 
 
 def _check_empty_ranges(report: RecoveryReport, is_empty_allowed: bool) -> None:
-    ranges = [each for takeover in report.takeovers for each in takeover.empty_ranges]
+    ranges = [key_range for takeover in report.takeovers for key_range in takeover.empty_ranges]
     if ranges and not is_empty_allowed:
         raise InvalidRequestError(
             f"no copy of {', '.join(ranges)} is reachable. Only if its peers have permanently "

@@ -96,7 +96,7 @@ def revoke_access(
             )
     revoked_ids = [*token_ids, *(authority.decode_token(token).token_id for token in tokens)]
     spellings = _add_spellings(
-        institutions, (each.institution for each in authority.read_subjects())
+        institutions, (subject.institution for subject in authority.read_subjects())
     )
     added = RevocationList(peer_names=frozenset(peer_names), institutions=spellings)
     command_id = generate_id(random.SystemRandom())
@@ -178,8 +178,8 @@ async def _inspect_ring(
             if not force:
                 _check_map(session, added)
                 issuances = authority.read_issuances()
-                names.update(each.name for each in issuances if each.institution_digest)
-                names.update(each.institution for each in authority.read_subjects())
+                names.update(issuance.name for issuance in issuances if issuance.institution_digest)
+                names.update(subject.institution for subject in authority.read_subjects())
                 _check_issued("--institution", sorted(added.institutions), names)
                 await _check_ranges(authority, session, added, command_id)
     return added

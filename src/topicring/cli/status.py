@@ -201,7 +201,9 @@ def _describe_spread(ring: Ring) -> dict[str, str]:
     descriptions = {}
     for kind, domain_count in ring.domain_counts.items():
         domains = [
-            each.critical_domains[kind] for each in ring.ranges if kind in each.critical_domains
+            ring_range.critical_domains[kind]
+            for ring_range in ring.ranges
+            if kind in ring_range.critical_domains
         ]
         if not domains or (kind == "region" and domain_count == 1):
             continue

@@ -141,7 +141,9 @@ class TrustSession:
             return
         if not self._is_confirmed and read_ring_file(self._authority):
             return  # This ring may be older than the recorded one.
-        others = sorted({each.peer.address for record in self.records for each in record.members})
+        others = sorted(
+            {member.peer.address for record in self.records for member in record.members}
+        )
         addresses = tuple(dict.fromkeys([self.peer.address, *others[:_RECORDED_ADDRESS_COUNT]]))
         ring = RingFile(
             f"{self.ring_id:016x}", addresses, True, _read_replaced_ids(self._authority)
@@ -221,7 +223,7 @@ class TrustSession:
         if is_replacing_root and self._authority.institution:
             await self._exchange_institutions()  # Its peers need its new certificate.
         members = (
-            each for record in self.records for each in record.absent_members + record.members
+            member for record in self.records for member in record.absent_members + record.members
         )
         known_peers = {member.peer.name: member.peer for member in members}
         known_peers[self.peer.name] = self.peer
@@ -322,7 +324,7 @@ async def open_session(
             sessions.append(session)
         if not sessions:
             raise UnavailableError("; ".join(failures))
-        session = max(sessions, key=lambda each: len(each.records))
+        session = max(sessions, key=lambda session: len(session.records))
         session.record_ring()
         yield session
 

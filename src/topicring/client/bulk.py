@@ -170,7 +170,11 @@ class BulkWrite:
             first_row += batch.row_count
             identity = BatchIdentity(batch.items)
             running = self._running.copy().items()
-            earlier = [other for other, each in running if each.may_share_descriptor(identity)]
+            earlier = [
+                other
+                for other, batch_identity in running
+                if batch_identity.may_share_descriptor(identity)
+            ]
             self._running[batch] = identity
             yield self._write_batch(batch, earlier)
 

@@ -153,7 +153,7 @@ def count_descriptors(
         target += f"?{urlencode({'publisher': publisher})}"
     call = RequestAttempts(session, timeout, is_bulk=True)
     response = yield from call.send_request("GET", target, None, api.PublisherList)
-    return {each.name: each.descriptor_count for each in response.publishers}
+    return {publisher.name: publisher.descriptor_count for publisher in response.publishers}
 
 
 def check_deletions(

@@ -117,7 +117,11 @@ def cancel_unknown_writes(
     if not (writes := session.unknown_writes.copy()):
         return
     later = _describe_write(session, items)
-    writes = {key: each for key, each in writes.items() if _may_share_ids(each, later)}
+    writes = {
+        key: unknown_write
+        for key, unknown_write in writes.items()
+        if _may_share_ids(unknown_write, later)
+    }
     with _refuse_on_failure():
         # Also without `writes`: while every request fails, unknown registrations do not accumulate.
         yield from _compute_ids(session, call, [*writes.values(), later])

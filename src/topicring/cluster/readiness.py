@@ -87,7 +87,7 @@ def _confirm_election(peer: ClusterPeer, ring_peers: Sequence[ClusterPeer], time
     with suppress(TopicringError):  # The wait reports a peer that stays unready.
         if reply := send_command(data_directory, "plan-election", timeout):
             plan = msgspec.convert(reply, ElectionPlan)
-            names = {each.name for each in ring_peers}
+            names = {peer.name for peer in ring_peers}
             is_local = names.issuperset([*plan.electors, *plan.missing_voters])
             if is_local and all(map(_is_listening, ring_peers)):
                 send_command(data_directory, "run-election", timeout, plan_id=plan.plan_id)

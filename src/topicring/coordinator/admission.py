@@ -171,7 +171,7 @@ class Admission:
         if level != self.monitor.shed_level or now > compute_time + FAIR_SHARE_LIFETIME:
             self._fair_share_key = self.monitor.shed_level, now
             self._fair_share = compute_fair_share(
-                [each.offered_cost for queue in self._queues for each in queue.flows.values()],
+                [flow.offered_cost for queue in self._queues for flow in queue.flows.values()],
                 1 - self.monitor.shed_level / LEVEL_COUNT,
             )
         if self._runtime.rng.random() * flow.offered_cost > self._fair_share:

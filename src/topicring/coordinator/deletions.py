@@ -66,7 +66,9 @@ async def check_deletions(
         return DeletionCheck(positions, None, missing)
     publishers: set[str] = set()
     for reply in plan.replies:
-        if reply.publishers is None or not all(each in positions for each in reply.source_ids):
+        if reply.publishers is None or not all(
+            source_id in positions for source_id in reply.source_ids
+        ):
             return DeletionCheck(positions, None, missing)
         publishers.update(reply.publishers)
     return DeletionCheck(positions, sorted(publishers), missing)

@@ -54,7 +54,9 @@ class ClockSourcePool:
 
     def remove_clock_source(self, peer: PeerInfo) -> None:
         """Skip `peer`, which was late or gave no reading, until the next selection."""
-        self._set_clock_sources([each for each in self._peers if each is not peer])
+        self._set_clock_sources(
+            [other_peer for other_peer in self._peers if other_peer is not peer]
+        )
 
     def _set_clock_sources(self, peers: list[PeerInfo]) -> None:
         has_spares = len({peer.institution for peer in peers}) > CLOCK_QUORUM
@@ -162,7 +164,7 @@ class LeaseVerifier(Generic[Item]):
     def _iterate_candidates(self, now: float) -> Iterator[PeerInfo]:
         is_suspected = self._pool.endpoint.is_suspected
         # These may need a new link.
-        members = (each.peer for each in self._members if not is_suspected(each.peer))
+        members = (member.peer for member in self._members if not is_suspected(member.peer))
         peers: Iterable[PeerInfo] = itertools.chain(self._pool.get_clock_sources(now), members)
         if self._late_institutions:  # Their other peers may share the fault.
             peers = sorted(peers, key=lambda peer: peer.institution in self._late_institutions)

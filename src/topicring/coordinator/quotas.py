@@ -152,7 +152,7 @@ class QuotaEnforcer:
         endpoint = self._context.endpoint
         quota_owners = map(RangeRecord.get_leader, self._list_quota_owner_ranges(charge.publisher))
         quota_owner = next(
-            (each for each in quota_owners if each and not endpoint.is_suspected(each)), None
+            (owner for owner in quota_owners if owner and not endpoint.is_suspected(owner)), None
         )
         if quota_owner is None:
             return None

@@ -140,8 +140,8 @@ async def delete_source(
         missing = [route.interval if route else Interval(marker_key, increment_key(marker_key))]
     # Clients continue with a new key after this error.
     results = [
-        InvalidRequestError(str(each)) if isinstance(each, SupersededError) else each
-        for each in results
+        InvalidRequestError(str(result)) if isinstance(result, SupersededError) else result
+        for result in results
     ]
     return dict(zip(keys, results, strict=True)), missing
 

@@ -44,9 +44,9 @@ def choose_normal(
 
     `rows` and `balls` are in random order, and `shares` is symmetric about one half.
     """
-    rows, (centers, radii) = rows[: effort.row_count], (each[: effort.ball_count] for each in balls)
+    rows, (centers, radii) = rows[: effort.row_count], (ball[: effort.ball_count] for ball in balls)
     origin, unit = np.median(rows[:255], axis=0), np.median(radii)
-    rows, centers = (_rescale(each - origin, unit) for each in (rows, centers))
+    rows, centers = (_rescale(points - origin, unit) for points in (rows, centers))
     radii = np.maximum(_rescale(radii, unit), 1 / _MAX_COORDINATE)
     normals = _propose_normals(rows, effort.clustering_count, rng)
     best_cost, best = np.inf, (normals[0], float(shares[0]))

@@ -90,7 +90,9 @@ class Fence(msgspec.Struct, frozen=True, array_like=True):
 
     def find_restoration(self, part: Interval) -> Restoration:
         """`part` is within one of `intervals`. Release 0.4 names no copies."""
-        sources = (each for each in self.restorations if each.interval.covers(part))
+        sources = (
+            restoration for restoration in self.restorations if restoration.interval.covers(part)
+        )
         return next(sources, Restoration(part, CopyVersion(0, 0)))
 
     def overrides(self, other: "Fence") -> bool:
@@ -117,7 +119,7 @@ def build_histories(fences: Sequence[Fence]) -> dict[int, set[int]]:
     for fence in reversed(fences):
         known = fence.known_generations
         if known is None:
-            settled = (each.generation for each in fences if each.known_generations is None)
+            settled = (fence.generation for fence in fences if fence.known_generations is None)
             known = (fence.parent_generation or 0, *settled)
         histories[fence.generation] = {fence.generation}.union(
             *(histories.get(generation, ()) for generation in known)

@@ -115,8 +115,10 @@ class FenceCheck:
         return self._earlier_pause + pause > MAX_UNCHECKED_PAUSE
 
     def _list_members(self) -> list[PeerInfo]:
-        groups = [each.members for each in self._gossip.range_map.get_records()]
-        return [m.peer for each in (self._log.latest_configuration.members, *groups) for m in each]
+        groups = [record.members for record in self._gossip.range_map.get_records()]
+        return [
+            m.peer for members in (self._log.latest_configuration.members, *groups) for m in members
+        ]
 
     async def _ask_until_resumed(self, tasks: TaskSet) -> None:
         log, delay, pending = self._log, FIRST_RETRY_DELAY, dict[PeerInfo, None]()

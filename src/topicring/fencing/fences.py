@@ -121,8 +121,10 @@ class FenceSet:
 
     def find_restored_intervals(self, group_id: GroupId) -> list[Interval]:
         """Return the keys that recoveries have restored from a copy of the group."""
-        restorations = (each for fence in self.fences for each in fence.restorations)
-        return [each.interval for each in restorations if each.group_id == group_id]
+        restorations = (restoration for fence in self.fences for restoration in fence.restorations)
+        return [
+            restoration.interval for restoration in restorations if restoration.group_id == group_id
+        ]
 
     def is_replaced(self, replica: Replica) -> bool:
         """Whether all keys of a fenced `replica` have other owners, so no recovery needs it."""

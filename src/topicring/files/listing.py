@@ -105,7 +105,7 @@ class ProvenListing:
 
     def _split_key_space(self) -> list[Interval]:
         """Return the ring's ranges and any gaps between them, in id order."""
-        starts = (bytes.fromhex(each.start) for each in self._client.get_ring().ranges)
+        starts = (bytes.fromhex(ring_range.start) for ring_range in self._client.get_ring().ranges)
         boundaries = sorted({KEY_SPACE.start, *starts, KEY_SPACE.end})
         return list(itertools.starmap(Interval, itertools.pairwise(boundaries)))
 

@@ -136,7 +136,9 @@ class RowWriter:
 
 def _is_quota_refusal(error: BulkWriteError) -> bool:
     """Also if it is unproven, as behind a proxy: a retry first cancels such rows."""
-    refusals = error.refused | {row: each.__cause__ for row, each in error.unknown.items()}
+    refusals = error.refused | {
+        row: row_error.__cause__ for row, row_error in error.unknown.items()
+    }
     rows = min(refusals), *error.unknown
     return all(isinstance(refusals[row], QuotaExceededError) for row in rows)
 

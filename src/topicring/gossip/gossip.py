@@ -207,11 +207,11 @@ class Gossip:
             contacts = [self._protocol.last_announcer.address]  # A founder that lost its disk.
         now, dial_times = self._runtime.get_time(), self._dial_times
         is_dialing = any(
-            now < dial_times.get(each, -math.inf) + SEED_DIAL_INTERVAL for each in self._seeds
+            now < dial_times.get(seed, -math.inf) + SEED_DIAL_INTERVAL for seed in self._seeds
         )
         # One of each kind: all seeds may have left, or all contacts may have new addresses.
         for addresses in (() if is_dialing else self._seeds, contacts):
-            if undialed := [each for each in addresses if each not in dial_times]:
+            if undialed := [address for address in addresses if address not in dial_times]:
                 self._tasks.spawn(self.dial_address(rng.choice(undialed)))
 
     async def dial_address(self, address: str) -> None:

@@ -110,7 +110,9 @@ class GossipProtocol:
         except TopicringError:
             return False
         if not self.has_shared_sets:
-            self.has_shared_sets = any(each.name == peer.name for each in self.list_other_voters())
+            self.has_shared_sets = any(
+                voter.name == peer.name for voter in self.list_other_voters()
+            )
         # Of the records that `peer` does not have, those that are still in the map are newer.
         records = map(self._get_fingerprints().get, split_fingerprints(difference.unknown))
         announcement = self._build_announcement(filter(None, records), difference.unknown)
@@ -121,7 +123,9 @@ class GossipProtocol:
     def list_other_voters(self) -> list[PeerInfo]:
         members = [member for record in self._range_map.get_records() for member in record.members]
         own_name = self._endpoint.local.name
-        return [each.peer for each in members if each.is_voter and each.peer.name != own_name]
+        return [
+            member.peer for member in members if member.is_voter and member.peer.name != own_name
+        ]
 
     def _get_fingerprints(self) -> dict[bytes, RangeRecord]:
         if self._fingerprints_revision != self._range_map.revision:

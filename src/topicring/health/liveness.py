@@ -35,7 +35,7 @@ def find_leaderless_ids(range_map: RangeMap, local_reports: tuple[GroupTerm, ...
 
 async def probe_members(endpoint: Endpoint, peers: Iterable[PeerInfo], group_id: GroupId) -> bool:
     """Return whether any of `peers` is a current member of the group."""
-    return any(await asyncio.gather(*(_probe_member(endpoint, each, group_id) for each in peers)))
+    return any(await asyncio.gather(*(_probe_member(endpoint, peer, group_id) for peer in peers)))
 
 
 async def _probe_member(endpoint: Endpoint, peer: PeerInfo, group_id: GroupId) -> bool:
@@ -75,7 +75,9 @@ class LivenessMonitor:
             return []
         records = self._list_clockwise_records()
         if log.is_current():
-            records = [each for each in records if each.group_id != self._replica.identity.group_id]
+            records = [
+                record for record in records if record.group_id != self._replica.identity.group_id
+            ]
         failed: list[RangeRecord] = []
         for size in PROBE_BATCH_SIZES:
             batch, records = records[:size], records[size:]
@@ -95,12 +97,14 @@ class LivenessMonitor:
 
     async def _probe_group(self, record: RangeRecord) -> bool:
         """A current member shows that a majority confirmed a leader within the last seconds."""
-        linked = [each.peer for each in record.members if self._endpoint.is_connected(each.peer)]
+        linked = [
+            member.peer for member in record.members if self._endpoint.is_connected(member.peer)
+        ]
         if linked and await _probe_member(self._endpoint, linked[0], record.group_id):
             return True
         # After a mass failure every member probes, so only leaders call through relays.
         is_own_group = record.group_id == self._replica.identity.group_id
         peers = linked[1:]
         if self._replica.log.is_leader or is_own_group or not linked:
-            peers = [each.peer for each in record.members if each.is_voter]
+            peers = [member.peer for member in record.members if member.is_voter]
         return await probe_members(self._endpoint, peers, record.group_id)

@@ -172,7 +172,7 @@ class HealthMonitor:
         try:
             await asyncio.wait(tasks, timeout=FIRST_PROBE_PEER_TIMEOUT if is_suspected else None)
             if not tasks[0].done() or tasks[0].result() != set():
-                tasks += [asyncio.create_task(self._ask_probe_peer(each, True)) for each in others]
+                tasks += [asyncio.create_task(self._ask_probe_peer(peer, True)) for peer in others]
             for task in asyncio.as_completed(tasks):
                 if (answer := await task) is None:
                     continue
@@ -184,7 +184,7 @@ class HealthMonitor:
             await cancel_tasks(tasks)
         if not answers or (faults and len(answers) == 1):
             return False
-        self._link_impairment = next((each for each in _LINK_FAULTS if each in faults), None)
+        self._link_impairment = next((fault for fault in _LINK_FAULTS if fault in faults), None)
         return True
 
     async def _ask_probe_peer(self, peer: PeerInfo, is_suspected: bool) -> set[Impairment] | None:

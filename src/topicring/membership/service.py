@@ -119,9 +119,11 @@ class MembershipService:
             return
         receivers = [peer]
         members = [member.peer for member in replica.log.configuration.members] if replica else []
-        if all(each.name != sender.peer.name for each in members):
+        if all(member.name != sender.peer.name for member in members):
             # The write that this member relayed for the sender may have blocked its own link.
-            others = (each for each in members if each.name not in (peer.name, endpoint.local.name))
+            others = (
+                member for member in members if member.name not in (peer.name, endpoint.local.name)
+            )
             receivers += itertools.islice(filter(endpoint.is_connected, others), 1)
         for receiver in filter(endpoint.is_connected, receivers):
             endpoint.send(receiver, membership_messages.CHECK_LINKS, peer)

@@ -63,7 +63,7 @@ class UnknownSlots:
     async def _probe_linked_groups(self, rng: random.Random) -> None:
         """Add only one unlinked group: more handshakes cause elections when many peers join."""
         records = self._list_unconfirmed_records()
-        unlinked = [each for each in records if not self._list_linked_peers(each)]
+        unlinked = [record for record in records if not self._list_linked_peers(record)]
         linked = filter(self._list_linked_peers, records)
         for record in [*linked, *rng.sample(unlinked, min(1, len(unlinked)))]:
             await self._probe_group(record)
@@ -100,7 +100,9 @@ class UnknownSlots:
         return [record for record in records if record.group_id not in confirmed_ids]
 
     def _list_linked_peers(self, record: RangeRecord) -> list[PeerInfo]:
-        return [each.peer for each in record.members if self._endpoint.is_connected(each.peer)]
+        return [
+            member.peer for member in record.members if self._endpoint.is_connected(member.peer)
+        ]
 
     async def _probe_group(self, record: RangeRecord) -> bool:
         voters = [member.peer for member in record.members if member.is_voter]

@@ -106,7 +106,7 @@ def compile_filter(conditions: dict[str, Any]) -> Filter:
     clauses = [_compile_condition(name, condition) for name, condition in conditions.items()]
     if (byte_count := len(msgspec.json.encode(conditions))) > MAX_FILTER_BYTES:
         raise TooLargeError(f"filter must be at most {MAX_FILTER_BYTES} bytes, got {byte_count}")
-    return tuple(clause for each in clauses for clause in each)
+    return tuple(clause for conjunction in clauses for clause in conjunction)
 
 
 def _compile_condition(name: str, condition: Any) -> list[Clause]:

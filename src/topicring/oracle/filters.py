@@ -48,7 +48,7 @@ def matches_filter(conditions: Mapping[str, Any], descriptor: Mapping[str, Any])
 
 def _apply_operator(name: str, element: Any, operand: Any) -> bool:
     if name == "in":
-        return any(_compare_values(operator.eq, element, each) for each in operand)
+        return any(_compare_values(operator.eq, element, item) for item in operand)
     if not isinstance(operand, dict):
         return _compare_values(_COMPARISONS[name], element, operand)
     [(kind, text)] = operand.items()
@@ -83,5 +83,7 @@ def _read_time(text: str) -> _Time:
 
 
 def _compare_values(compare: Callable[[Any, Any], bool], *values: Any) -> bool:
-    left, right = (Decimal(repr(each)) if type(each) in (int, float) else each for each in values)
+    left, right = (
+        Decimal(repr(value)) if type(value) in (int, float) else value for value in values
+    )
     return type(left) is type(right) and compare(left, right)

@@ -102,13 +102,15 @@ def check_omitted_neighbours(
         for distance, register in neighbours
         if distance < radius
         or (distance == radius and None not in (register.id, last_id) and register.id < last_id)
-        if not any(_contains_id(each, register.id) for each in missing_ranges)
+        if not any(_contains_id(key_range, register.id) for key_range in missing_ranges)
     )
     return check_omissions(hits, required, span, query.is_selected)
 
 
 def _select_later(neighbours: Neighbours, rank: Rank) -> Neighbours:
-    return (each for each in neighbours if _is_before(rank, (each[0], each[1].id)))
+    return (
+        neighbour for neighbour in neighbours if _is_before(rank, (neighbour[0], neighbour[1].id))
+    )
 
 
 def _select_unrepresented(
@@ -199,8 +201,8 @@ def _contains_id(id_range: IdRange, descriptor_id: Any) -> bool:
 def check_count(count: int, registers: Iterable[Register], span: Span) -> Iterator[Violation]:
     presences = [register.find_presences(span) for register in registers]
     low, high = (
-        sum(False not in each for each in presences),
-        sum(True in each for each in presences),
+        sum(False not in presence for presence in presences),
+        sum(True in presence for presence in presences),
     )
     if not low <= count <= high:
         yield Violation("count", f"the count is {count} instead of {low} to {high}")

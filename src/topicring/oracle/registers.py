@@ -74,7 +74,7 @@ class Register:
         _, end = self._convert_span(span)
         starts = [write.attempt_starts for write in self.writes if write.value == value]
         kind: ViolationKind = "unwritten"
-        if value == self.initial_value or any(each and each[0] <= end for each in starts):
+        if value == self.initial_value or any(start and start[0] <= end for start in starts):
             kind = "stale"
         elif not all(starts):
             kind = "refused"
@@ -99,7 +99,9 @@ class Register:
         """The result is a read of the preceding state, and the last chance to observe its loss."""
         start = min(deletion.attempt_starts, default=math.inf)
         visible = self._find_visible(start, deletion.acknowledged_at)
-        if was_present not in [each.value is not None for each in visible if each is not deletion]:
+        if was_present not in [
+            write.value is not None for write in visible if write is not deletion
+        ]:
             yield self.build_violation("deletion", f"has a deletion reported as {was_present=}")
 
     def refuse_attempt(self, write: Write, start: float) -> Iterator[Violation]:
@@ -127,4 +129,6 @@ class Register:
                     floor = max(floor, write.attempt_starts[0])
         if floor == -math.inf:
             return [Write(self.initial_value), *started]
-        return [each for each in started if each.acknowledged_at >= floor and each.seen_at >= floor]
+        return [
+            write for write in started if write.acknowledged_at >= floor and write.seen_at >= floor
+        ]

@@ -63,7 +63,7 @@ class Lineage(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.recoveries[-1].id if self.recoveries else 0
 
     def find_recovery(self, min_index: int) -> Recovery | None:
-        return next((each for each in self.recoveries if each.index >= min_index), None)
+        return next((recovery for recovery in self.recoveries if recovery.index >= min_index), None)
 
 
 class Tombstone(msgspec.Struct, frozen=True, array_like=True, gc=False):

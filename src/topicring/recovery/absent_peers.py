@@ -33,7 +33,9 @@ def classify_absent_peers(
     """
     starting_names = {peer.name for peer in survey.starting_peers} - survey.replies.keys()
     unreadable_names = {peer.name for peer in survey.stalled_peers}
-    unreadable_names |= {name for name, each in survey.replies.items() if each.tombstones is None}
+    unreadable_names |= {
+        name for name, survey_reply in survey.replies.items() if survey_reply.tombstones is None
+    }
     reasons = {
         p.name: refusals[p.address] for p in survey.unreachable_peers if p.address in refusals
     }
@@ -41,7 +43,7 @@ def classify_absent_peers(
     names = running_names | {peer.name for peer in survey.unreachable_peers}
 
     live_ids = {group.id for group in survey.groups if group.is_live}
-    records = [each for each in range_map.get_records() if each.group_id in live_ids]
+    records = [record for record in range_map.get_records() if record.group_id in live_ids]
     exempt_names = {member.peer.name for record in records for member in record.members}
     if (holder_names := _list_holders(plan, range_map, pending_fences)) is None:
         # Even a member of a live group may have the last copy of keys that the group gave away.
@@ -49,7 +51,7 @@ def classify_absent_peers(
         exempt_names -= starting_names | unreadable_names
     else:
         leaders = (group.best for group in survey.groups if group.is_live)
-        exempt_names |= {m.peer.name for each in leaders for m in each.configuration.members}
+        exempt_names |= {m.peer.name for leader in leaders for m in leader.configuration.members}
     names = names - exempt_names
 
     blocking_names = (names & holder_names).difference(allowed_names)
@@ -75,7 +77,9 @@ def _list_holders(
         members += choice.copy.holder.member.configuration.members
     for record in filter(None, map(range_map.get_record, plan.dead_ids)):
         members += record.members + record.absent_members
-    fences = (f for f in pending_fences if any(f.overlaps(each.interval) for each in plan.choices))
+    fences = (
+        f for f in pending_fences if any(f.overlaps(choice.interval) for choice in plan.choices)
+    )
     return {m.peer.name for m in members} | {peer.name for f in fences for peer in f.peers}
 
 

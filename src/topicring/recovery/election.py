@@ -65,9 +65,9 @@ class ConfirmedElection:
             )
         await gather_results(
             *(
-                self._endpoint.call(each.peer, CONFIRM_DISK, each.identity, CALL_TIMEOUT)
-                for each in election.electors
-                if each.peer.version >= PROTOCOL_VERSION_6
+                self._endpoint.call(elector.peer, CONFIRM_DISK, elector.identity, CALL_TIMEOUT)
+                for elector in election.electors
+                if elector.peer.version >= PROTOCOL_VERSION_6
             )
         )
         try:
@@ -102,7 +102,7 @@ class ConfirmedElection:
             return None
         replies = await self._survey_group(replica)
         reports = _list_reports(replica, replies)
-        if not reports or any(each.has_leader or each.is_fenced for each in reports):
+        if not reports or any(report.has_leader or report.is_fenced for report in reports):
             return None
         # An older log must not win while a newer one is in reach, even one that cannot win.
         best = max(reports, key=lambda report: report.last_position)
@@ -115,12 +115,12 @@ class ConfirmedElection:
             if report.peer.name in slot_names and report.disk_trust > DiskTrust.DISPROVED
         ]
         confirmed_replies = replies | {
-            each.peer.name: replace(
-                replies[each.peer.name],
-                member=replace(each, disk_trust=DiskTrust.CONFIRMED, is_suspended=False),
+            elector.peer.name: replace(
+                replies[elector.peer.name],
+                member=replace(elector, disk_trust=DiskTrust.CONFIRMED, is_suspended=False),
             )
-            for each in electors
-            if each.peer.version >= PROTOCOL_VERSION_6
+            for elector in electors
+            if elector.peer.version >= PROTOCOL_VERSION_6
         }
         if not can_win_election(best, confirmed_replies):
             return None
@@ -147,7 +147,10 @@ class ConfirmedElection:
                 )
                 replies[peer.name] = reply
 
-        peers = [endpoint.local, *(each.peer for each in replica.log.latest_configuration.members)]
+        peers = [
+            endpoint.local,
+            *(member.peer for member in replica.log.latest_configuration.members),
+        ]
         while peers:
             await gather_results(*map(survey_peer, peers))
             members = (m for r in _list_reports(replica, replies) for m in r.configuration.members)

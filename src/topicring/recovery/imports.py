@@ -45,7 +45,9 @@ async def import_intervals(
         source_id, generation = source.identity.group_id, takeover.previous_generation
         if source_id in request.fence.live_ids:
             source_id = generate_id(runtime.rng)  # A live group would deny this handoff.
-        participants = (Participant(each, generation, ()) for each in (source_id, group_id))
+        participants = (
+            Participant(participant_id, generation, ()) for participant_id in (source_id, group_id)
+        )
         handoff = Handoff(generate_id(runtime.rng), source.interval, *participants)
         await commit_command(Reserve(handoff.id, handoff, 0))
         copier = Copier(runtime, state, handoff, lambda stage, *_: commit_command(stage))

@@ -87,9 +87,10 @@ def plan_recovery(
         return bool(holder and holder.is_quarantined and survey.replies[holder.name].lacks_capacity)
 
     remaining = [
-        each
-        for each in sorted(choices, key=lacks_capacity)
-        if (owners and lacks_capacity(each)) or not _assign_to_holder(survey, live, owners, each)
+        choice
+        for choice in sorted(choices, key=lacks_capacity)
+        if (owners and lacks_capacity(choice))
+        or not _assign_to_holder(survey, live, owners, choice)
     ]
     if remaining and not owners:
         if any(choice.copy for choice in remaining):
@@ -195,7 +196,7 @@ def _assign_to_neighbours(owners: list[Assignment], choices: list[Choice]) -> No
             for choice in choices
             if owner.extend_interval(choice.interval)
         )
-        choices = [each for each in choices if each is not choice]
+        choices = [other_choice for other_choice in choices if other_choice is not choice]
         if choice.copy is None:
             owner.emptied.append(choice.interval)
         else:

@@ -145,7 +145,7 @@ class RecoveryProcedure:
             ring_id=f"{endpoint.ring_id:016x}",
             plan_id=compute_plan_id(plan),
             # The median, because a floor from one fast clock would refuse all writes.
-            survey_time=statistics.median_low(each.wall_time for each in survey.replies.values()),
+            survey_time=statistics.median_low(reply.wall_time for reply in survey.replies.values()),
             fence_generations=[fence.generation for fence in survey.fences],
             is_minority=bool(survey.unreachable_peers)
             and reaches_minority(range_map, live_ids, survey.replies),
@@ -294,7 +294,9 @@ class RecoveryProcedure:
 
     def _needs_survivors(self, fence: Fence) -> bool:
         """Until a new owner has 3 voters, an unlisted survivor may have the last copy."""
-        owners = (r for each in fence.intervals for r in self._gossip.range_map.get_records(each))
+        owners = (
+            r for interval in fence.intervals for r in self._gossip.range_map.get_records(interval)
+        )
         return self._fences.is_pending(fence) or any(
             sum(member.is_voter for member in record.members) < COPY_COUNT for record in owners
         )
@@ -306,14 +308,20 @@ class RecoveryProcedure:
         unsent, failed, problems = list(assignments), list[Assignment](), []
 
         def is_source(assignment: Assignment) -> bool:
-            others = (each for each in unsent + failed if each is not assignment)
+            others = (
+                other_assignment
+                for other_assignment in unsent + failed
+                if other_assignment is not assignment
+            )
             return any(
                 source.peer == assignment.peer and source.identity == assignment.identity
-                for each in others
-                for source in each.imports
+                for other_assignment in others
+                for source in other_assignment.imports
             )
 
-        while assignment := next((each for each in unsent if not is_source(each)), None):
+        while assignment := next(
+            (assignment for assignment in unsent if not is_source(assignment)), None
+        ):
             unsent.remove(assignment)
             try:
                 await self._send_takeover(assignment, fence, wall_time)
@@ -393,7 +401,9 @@ def _draw_generation_increment(rng: random.Random) -> int:
 
 
 def _build_fence(survey: Survey, plan: Plan, generation: int, survey_time: float) -> Fence:
-    intervals = [part for each in plan.assignments for part in each.list_new_intervals()]
+    intervals = [
+        part for assignment in plan.assignments for part in assignment.list_new_intervals()
+    ]
     intervals += (edge.interval for edge in plan.kept_edges)
     replaced_ids = tuple(group.id for group in plan.replaced_groups)
     live_ids = [g.id for g in survey.groups if g.is_live and g.id not in replaced_ids]

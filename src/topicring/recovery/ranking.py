@@ -116,21 +116,23 @@ def choose_copies(
 
 def _choose_copy(contest: "_Contest", survey: Survey, kept_names: Collection[str]) -> Choice:
     replies = (reply for name, reply in survey.replies.items() if name in kept_names)
-    reports = (each for reply in replies for each in reply.list_reports())
+    reports = (report for reply in replies for report in reply.list_reports())
     # A peer's present copy of a group replaces its quarantined one.
-    kept_logs = list({(each.peer.name, each.identity.group_id): each for each in reports}.values())
+    kept_logs = list(
+        {(report.peer.name, report.identity.group_id): report for report in reports}.values()
+    )
     choice = _choose_fork(contest.choose_copy(kept_names), contest.copies, kept_logs)
     return _choose_diverged_copy(choice, contest.copies, kept_names)
 
 
 def list_fence_intervals(fences: Sequence[Fence]) -> Iterator[Interval]:
     for fence in fences:
-        yield from (*fence.intervals, *(each.interval for each in fence.restorations))
+        yield from (*fence.intervals, *(restoration.interval for restoration in fence.restorations))
 
 
 def split_interval(interval: Interval, others: Sequence[Interval]) -> Iterator[Interval]:
     """Divide `interval` at each boundary of `others`."""
-    boundaries = {key for each in others for key in (each.start, each.end)}
+    boundaries = {key for interval in others for key in (interval.start, interval.end)}
     inner = sorted(key for key in boundaries if interval.start < key < interval.end)
     return itertools.starmap(Interval, itertools.pairwise([interval.start, *inner, interval.end]))
 
@@ -143,17 +145,20 @@ def _choose_fork(choice: Choice, copies: list[Copy], kept_logs: list[MemberRepor
     copies = [copy for copy in copies if copy.holder.group_id == group_id]
     for copy in copies:
         report = copy.holder.member
-        if not is_stale_fork(report, [each.holder.member for each in copies]) and all(
+        if not is_stale_fork(report, [copy.holder.member for copy in copies]) and all(
             rules.are_forks_rivals(report.lineage, side.holder.member.lineage) for side in sides
         ):
             sides.append(copy)
     if len(sides) == 1:
         return choice
-    lineages = [each.lineage for each in kept_logs if each.identity.group_id == group_id]
+    lineages = [log.lineage for log in kept_logs if log.identity.group_id == group_id]
     kept = [
         side
         for side in sides
-        if any(rules.find_fork_index(each, side.holder.member.lineage) is None for each in lineages)
+        if any(
+            rules.find_fork_index(lineage, side.holder.member.lineage) is None
+            for lineage in lineages
+        )
     ]
     best = kept[0] if len(kept) == 1 else None
     return choice._replace(copy=best, rivals=tuple(sides))

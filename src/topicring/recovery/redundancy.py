@@ -31,24 +31,24 @@ def is_redundant(
     owners = list_owners(reply.member for reply in replies if reply.member)
     intervals = [*(owner.interval for owner in owners), *list_fence_intervals(fences)]
     later_logs = [owner.describe_source(owner.interval) for owner in owners]
-    later_logs += (each for fence in fences for each in fence.restorations)
+    later_logs += (restoration for fence in fences for restoration in fence.restorations)
 
     def is_part_redundant(copy: Copy, part: Interval) -> bool:
-        candidates = (each for each in owners if each.interval.covers(part))
-        owner = max(candidates, key=lambda each: each.version, default=None)
+        candidates = (owner for owner in owners if owner.interval.covers(part))
+        owner = max(candidates, key=lambda candidate: candidate.version, default=None)
         if owner is None or owner.version.generation < copy.version.generation:
             return False
         own = copy.describe_source(part)
         sources = trace_sources(copy.version.generation, owner, part, fences)
-        if not all(each.lineage and each.includes(own) for each in sources):
+        if not all(source.lineage and source.includes(own) for source in sources):
             return False
         # A generation orders the copies of two groups only if this log is no fork of its group's.
         if origin is not CopyOrigin.RETAINED and not any(
-            each.group_id == holder.group_id and each.includes(own) for each in later_logs
+            log.group_id == holder.group_id and log.includes(own) for log in later_logs
         ):
             return False
         # A log of its group past the last one that had these keys may have given them away.
-        positions = (each.position for each in sources if each.group_id == holder.group_id)
+        positions = (source.position for source in sources if source.group_id == holder.group_id)
         max_position = max(positions, default=(0, 0))
         return min_copy_count <= sum(
             _has_owner_copy(reply, owner, holder.member)
@@ -91,9 +91,9 @@ def _has_owner_copy(reply: SurveyReply, owner: Copy, own: MemberReport) -> bool:
 
 def _has_better_log(reply: SurveyReply, own: MemberReport, max_position: Position) -> bool:
     return any(
-        each.identity.group_id == own.identity.group_id
-        and each.lineage.recovery_id == own.lineage.recovery_id
-        and (each.last_position, each.peer.name) > (own.last_position, own.peer.name)
-        and each.last_position <= max_position
-        for each in reply.list_reports()
+        report.identity.group_id == own.identity.group_id
+        and report.lineage.recovery_id == own.lineage.recovery_id
+        and (report.last_position, report.peer.name) > (own.last_position, own.peer.name)
+        and report.last_position <= max_position
+        for report in reply.list_reports()
     )

@@ -39,7 +39,8 @@ def describe_takeovers(survey: Survey, plan: Plan) -> list[TakeoverReport]:
                 descriptor_count=state.row_count if state else 0,
                 last_write_time=state.last_write_time if state else None,
                 imports=[
-                    ImportReport(str(each.interval), each.peer.name) for each in assignment.imports
+                    ImportReport(str(imported.interval), imported.peer.name)
+                    for imported in assignment.imports
                 ],
             )
         )
@@ -114,7 +115,9 @@ def _get_fixed_parts(request: RecoveryRequest) -> object:
     if request.restored_copies:  # Its takeovers depend on who leads, and lose nothing further.
         return request.restored_copies, request.rejected_copies, request.replaced_groups
     takeovers = [
-        each if each.is_new_group else replace(each, descriptor_count=0, last_write_time=None)
-        for each in request.takeovers
+        takeover
+        if takeover.is_new_group
+        else replace(takeover, descriptor_count=0, last_write_time=None)
+        for takeover in request.takeovers
     ]
     return request.plan_id, takeovers, request.rejected_copies, request.replaced_groups

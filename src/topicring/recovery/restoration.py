@@ -45,7 +45,7 @@ def _has_lost_writes(copy: Copy, owner: Copy, part: Interval, fences: Sequence[F
     own = _find_unchanged_source(copy, part, fences) or copy.describe_source(part)
     sources = trace_sources(own.version.generation, owner, part, fences)
     if copy.holder.member.is_diverged:  # A later position of its group does not include it.
-        logs = {(each.version.generation, each.position) for each in sources}
+        logs = {(source.version.generation, source.position) for source in sources}
         return (own.version.generation, own.position) not in logs
     return not all(_includes(source, own) for source in sources)
 
@@ -123,7 +123,7 @@ def list_restored_copies(choices: Sequence[Choice]) -> list[tuple[Interval, Surv
 def has_all_entries(group: SurveyedGroup, replies: Iterable[SurveyReply]) -> bool:
     """Return whether a majority of `group` is fenced, and its surveyed leader has the best log."""
     members = [r.member for r in replies if r.member and r.member.identity.group_id == group.id]
-    leader = next((each for each in members if each.identity == group.best.identity), None)
+    leader = next((member for member in members if member.identity == group.best.identity), None)
     fenced_ids = {member.identity.member_id for member in members if member.is_fenced}
     return (
         leader is not None

@@ -63,8 +63,8 @@ class RecoveryService:
         membership, local = self._membership, self._context.endpoint.local
         quarantine = membership.quarantine
         quarantined = [
-            replace(each, is_diverged=quarantine.origins.get(each.identity) is CopyOrigin.DIVERGED)
-            for each in await self._copies.describe_quarantined_copies()
+            replace(copy, is_diverged=quarantine.origins.get(copy.identity) is CopyOrigin.DIVERGED)
+            for copy in await self._copies.describe_quarantined_copies()
         ]
         replica = self._copies.get_replica()
         tombstones = None if membership.is_copy_inaccessible else membership.tombstones.tombstones

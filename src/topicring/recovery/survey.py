@@ -80,7 +80,9 @@ class Survey:
     def find_unaccounted_peers(self, records: Iterable[RangeRecord]) -> list[PeerInfo]:
         """Return the unreachable peers, except members of live groups, whose copies are known."""
         live_ids = {group.id for group in self.groups if group.is_live}
-        names = {m.peer.name for each in records if each.group_id in live_ids for m in each.members}
+        names = {
+            m.peer.name for record in records if record.group_id in live_ids for m in record.members
+        }
         return [peer for peer in self.unreachable_peers if peer.name not in names]
 
 
@@ -168,10 +170,14 @@ async def survey_peers(
     copies: list[SurveyedCopy] = []
     for group_id in sorted(reports):
         ranked = _rank_reports(reports[group_id], replies)
-        members = [each for each in ranked if replies[each.peer.name].member is each]
+        members = [
+            member_report
+            for member_report in ranked
+            if replies[member_report.peer.name].member is member_report
+        ]
         if group := _find_live_group(members, replies, fences):
             groups.append(group)
-            ranked = [each for each in ranked if each not in members]
+            ranked = [member_report for member_report in ranked if member_report not in members]
         inspected = await _inspect_copies(endpoint, ranked, members)
         copies += inspected
         if members and group is None:
@@ -192,8 +198,8 @@ def _rank_reports(
         is_member = replies[name].member is report
         # `--keep` cannot tell two copies on one peer apart.
         is_ambiguous = any(
-            each.is_diverged and each is not report and each in reports
-            for each in replies[name].quarantined
+            member_report.is_diverged and member_report is not report and member_report in reports
+            for member_report in replies[name].quarantined
         )
         # Of equal copies, the oldest release founds the group, which then admits all survivors.
         preference = not is_ambiguous, is_member, -report.peer.version, name
@@ -208,7 +214,7 @@ def _find_live_group(
     """Raises if the group has no confirmed leader, but is not dead either."""
     if any(member.has_rival_fork for member in members):
         return None
-    members = [each for each in members if not is_stale_fork(each, members)] or members
+    members = [member for member in members if not is_stale_fork(member, members)] or members
     for member in members:
         if (state := member.confirmed_state) is not None:
             # The member may not have had every fence when it replied.

@@ -123,7 +123,7 @@ class LinkMaintainer:
     def _is_ring_stable(self, records: list[RangeRecord]) -> bool:
         now, samples = self._runtime.get_time(), self._samples
         group_ids = {record.group_id for record in records}
-        member_count = sum(len(each.members) + len(each.absent_members) for each in records)
+        member_count = sum(len(record.members) + len(record.absent_members) for record in records)
         samples.append((now, group_ids, member_count))
         while len(samples) > 1 and samples[1][0] <= now - REGROUPING_WINDOW:
             samples.popleft()

@@ -133,9 +133,9 @@ class _Pairing:
         if len(partners := pairs[peer.name]) >= count:
             return
         available = [
-            each
-            for each in candidates
-            if len(pairs[each.name]) < self._capacity and each not in partners
+            candidate
+            for candidate in candidates
+            if len(pairs[candidate.name]) < self._capacity and candidate not in partners
         ]
         hosts = [partner.host for partner in partners]
 
@@ -157,7 +157,7 @@ class _Pairing:
         return [peer for _, peer in sorted(ranked, key=lambda each: (each[0], each[1].name))]
 
     def _order_slots(self, peers: dict[int, PeerInfo]) -> list[PeerInfo]:
-        return [peers[slot] for slot in sorted(peers, key=lambda each: _mix_bits(self._seed, each))]
+        return [peers[slot] for slot in sorted(peers, key=lambda peer: _mix_bits(self._seed, peer))]
 
     def _add_pair(self, peer: PeerInfo, partner: PeerInfo) -> None:
         # A peer that is moving from one group to the other may be listed by both.

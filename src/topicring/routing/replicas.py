@@ -129,6 +129,6 @@ class ReplicaSelector:
             return remote_default if sample is None and peer.region != self._region else sample
 
         paths = map(self._topology.get_paths, records)
-        peers = (member.peer for each in paths for member in each.linked)
-        samples = [each for each in map(get_sample, peers) if each is not None]
+        peers = (member.peer for path in paths for member in path.linked)
+        samples = [sample for sample in map(get_sample, peers) if sample is not None]
         return statistics.median_high(samples) if samples else None

@@ -78,7 +78,9 @@ class Topology:
         if _is_listed(record, self._local.name):
             return self._find_relay_to_sibling(target)
         paths, choose = self.get_paths(record), self._rng.choice
-        partners = [each.peer for each in paths.linked if not self._endpoint.has_failed(each.peer)]
+        partners = [
+            member.peer for member in paths.linked if not self._endpoint.has_failed(member.peer)
+        ]
         is_partner = any(peer.name == target.name for peer in partners)
         siblings = [] if is_relayed else self._filter_relays(self.list_linked_siblings())
         if siblings and target.region == self._local.region and not is_partner:
@@ -87,7 +89,7 @@ class Topology:
             if relays := [peer for peer in siblings if peer.name in names]:
                 return choose(relays)
         if record.load.impairments:  # Such a member answers pings, but may drop large frames.
-            healthy = [each for each in paths.linked if record.load.is_healthy(each.id)]
+            healthy = [member for member in paths.linked if record.load.is_healthy(member.id)]
             if relays := self._filter_relays(healthy):
                 return choose(relays)
         if relays := self._filter_relays(paths.linked) or self._filter_relays(paths.relayed):
@@ -107,7 +109,7 @@ class Topology:
         """Return the other members of the group of `peer` to which this peer has a working link."""
         record, names = self._find_record(peer.name), (peer.name, self._local.name)
         members = record.members if record else ()
-        return self._filter_usable([each for each in members if each.peer.name not in names])
+        return self._filter_usable([member for member in members if member.peer.name not in names])
 
     def _find_relay_to_sibling(self, target: PeerInfo) -> PeerInfo | None:
         """A learner reaches the learners of other regions through a voter."""
@@ -161,7 +163,9 @@ class Topology:
             self._paths.clear()
         elif layout and old_layout and layout.regions != old_layout.regions:
             # Pairing all groups takes 20 ms, and most pairs depend only on this peer's region.
-            self._paths = {key: each for key, each in self._paths.items() if each.is_regional}
+            self._paths = {
+                key: peer_paths for key, peer_paths in self._paths.items() if peer_paths.is_regional
+            }
         elif len(self._paths) > 2 * len(range_map.routes):  # Most are of dissolved groups.
             self._paths.clear()
 

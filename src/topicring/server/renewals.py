@@ -107,7 +107,11 @@ class RenewalService:
         if len(roots.current.roots) == 1:
             known.clear()
         first_number = roots.current.roots[0].number
-        return [each.pem for each in known.values() if each.root_number >= first_number]
+        return [
+            institution_certificate.pem
+            for institution_certificate in known.values()
+            if institution_certificate.root_number >= first_number
+        ]
 
     async def _handle_certificate(self, chain: str, sender: Sender) -> bool:
         if sender.peer.institution not in ("", self._institution):

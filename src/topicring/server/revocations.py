@@ -70,7 +70,9 @@ class RevocationEnforcer:
                 logger.warning("ignored a revocation list: %s", error)
         retired_union = self._verifier.roots.last_retirement.revocations
         known = [self._verifier.revocations, self._set.compute_union(), retired_union]
-        union = unite_lists(each for each in known if each is not None)
+        union = unite_lists(
+            revocation_list for revocation_list in known if revocation_list is not None
+        )
         if not self._verifier.revocations.includes(union):
             self._verifier.revocations = union
             self._endpoint.set_revocations(union.covers_peer)

@@ -189,7 +189,9 @@ class HttpsContext(_ExpiringContext):
             raise InvalidRequestError(
                 f"cannot load {self.description} with --http-key {self._key_path}: {error}"
             ) from error
-        issuers = [each for each in chain[1:] if each.subject == chain[0].issuer]
+        issuers = [
+            certificate for certificate in chain[1:] if certificate.subject == chain[0].issuer
+        ]
         return context, chain[:1] + issuers[:1]
 
 

@@ -29,8 +29,8 @@ def describe_ring(peer: Peer) -> api.Ring:
         for route, record in zip(range_map.routes, records, strict=True)
     ]
     peers = [member.peer for record in records for member in record.members]
-    domain_counts = {kind: len({getattr(each, kind) for each in peers}) for kind in DOMAIN_KINDS}
-    versions = {each.name: each.version for each in peers}
+    domain_counts = {kind: len({getattr(peer, kind) for peer in peers}) for kind in DOMAIN_KINDS}
+    versions = {peer.name: peer.version for peer in peers}
     newest_version = max(versions.values(), default=0)
     # No record lists a peer without a group, nor the lower version of a downgraded member.
     for linked_peer in peer.endpoint.get_connected_peers():
@@ -118,7 +118,7 @@ def _describe_range(
     ]
     names = {member.id: member.peer.name for member in members}
     impairments = {names[key]: value.label for key, value in load.impairments if key in names}
-    unreachable = [names[each] for each in load.unreachable_ids if each in names]
+    unreachable = [names[member_id] for member_id in load.unreachable_ids if member_id in names]
     leader = None if record.leader_id is None else names.get(record.leader_id)
     # Only a leader measures the members' health.
     if is_leaderless or awaited_names or record.leader_id is None:
@@ -146,7 +146,9 @@ def _describe_range(
         lagging=list(impairments),
         impairments=impairments,
         healthy_voters=healthy_voters,
-        low_space_voters=[names[each] for each in load.low_space_ids if each in names],
+        low_space_voters=[
+            names[member_id] for member_id in load.low_space_ids if member_id in names
+        ],
         under_replicated=len(healthy_voters) < VOTER_COUNT,
         handoff=handoff,
         leaderless=is_leaderless,

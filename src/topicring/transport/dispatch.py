@@ -105,7 +105,9 @@ class Dispatcher:
 
     async def close(self) -> None:
         """Cancel every running handler but the calling one, and wait until they have ended."""
-        await cancel_tasks(task for each in self._registrations.values() for task in each.running)
+        await cancel_tasks(
+            task for registration in self._registrations.values() for task in registration.running
+        )
 
     def _finish_handler(
         self,

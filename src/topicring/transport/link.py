@@ -333,7 +333,7 @@ class Link:
         for sequence, future in self._ping_waiters:
             if sequence <= last_sequence:
                 resolve_future(future, is_answered)
-        self._ping_waiters = tuple(each for each in self._ping_waiters if not each[1].done())
+        self._ping_waiters = tuple(waiter for waiter in self._ping_waiters if not waiter[1].done())
 
     def _handle_control(self, kind: int, argument: int, now: float) -> None:
         if kind == frames.PING:

@@ -283,10 +283,12 @@ class LinkPool:
         limit = max(MAX_LINK_COUNT, len(self.pinned_names) + MIN_UNPINNED_LINK_COUNT)
         if self.link_count > limit:
             links = [
-                each for each in self._find_idle_links(MIN_IDLE_TIMEOUT) if not each.is_finishing
+                link for link in self._find_idle_links(MIN_IDLE_TIMEOUT) if not link.is_finishing
             ]
-            for each in sorted(links, key=lambda each: each.used_at)[:MIN_UNPINNED_LINK_COUNT]:
-                each.finish()
+            for other_link in sorted(links, key=lambda link: link.used_at)[
+                :MIN_UNPINNED_LINK_COUNT
+            ]:
+                other_link.finish()
         return link
 
     def _find_idle_links(self, timeout: float) -> list[Link]:

@@ -32,4 +32,6 @@ class RefusalTable:
     def get_reasons(self) -> dict[str, str]:
         """Return the reason for each address."""
         now = self._get_time()
-        return {key: each.reason for key, each in self._refusals.items() if now < each.expiry}
+        return {
+            key: refusal.reason for key, refusal in self._refusals.items() if now < refusal.expiry
+        }

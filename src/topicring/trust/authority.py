@@ -259,7 +259,11 @@ class Authority:
                 for issuer in self._list_issuers(publisher)
             ),
             # Peers of release 0.4.0 enforce only these.
-            *(each.token_id for each in issuances if each.token_id and each.name in publishers),
+            *(
+                issuance.token_id
+                for issuance in issuances
+                if issuance.token_id and issuance.name in publishers
+            ),
         ]
         added = RevocationList(
             0, frozenset(token_ids), frozenset(peer_names), frozenset(institutions)

@@ -55,7 +55,9 @@ def encode_public_key(key: PublicKey) -> str:
 
 
 def encode_chain(*chain: Certificate) -> str:
-    return "".join(each.public_bytes(serialization.Encoding.PEM).decode() for each in chain)
+    return "".join(
+        certificate.public_bytes(serialization.Encoding.PEM).decode() for certificate in chain
+    )
 
 
 def decode_chain(pem: str) -> list[Certificate]:

@@ -25,23 +25,33 @@ class Renewer:
             if issuance.is_peer
         }
         self._institution_digests = {issuance.institution_digest for issuance in issuances}
-        self._peer_issuances = {each.name: each for each in issuances if each.is_peer}
-        self._admissions = {each.name: each for each in issuances if each.institution_digest}
+        self._peer_issuances = {
+            issuance.name: issuance for issuance in issuances if issuance.is_peer
+        }
+        self._admissions = {
+            issuance.name: issuance for issuance in issuances if issuance.institution_digest
+        }
         self._institution_pems = {
-            each.certificate.encode() for each in authority.read_subjects() if each.certificate
+            subject.certificate.encode()
+            for subject in authority.read_subjects()
+            if subject.certificate
         }
 
     def list_outdated_peers(self, revocations: RevocationList, is_forced: bool) -> set[str]:
         """Return the names whose last certificate from this directory is valid, and due."""
         now, root_number = time.time(), self._authority.roots.newest_root.number
         subjects = self._authority.read_subjects()
-        institutions = {each.peer_name: each.institution for each in subjects}
+        institutions = {subject.peer_name: subject.institution for subject in subjects}
         return {
             name
-            for name, each in self._peer_issuances.items()
-            if each.expires_at > now
+            for name, issuance in self._peer_issuances.items()
+            if issuance.expires_at > now
             and not revocations.covers_peer(name, institutions.get(name, ""))
-            and (is_forced or each.root_number < root_number or self._is_due(name, each.expires_at))
+            and (
+                is_forced
+                or issuance.root_number < root_number
+                or self._is_due(name, issuance.expires_at)
+            )
         }
 
     def list_institution_offers(self, held_pems: list[bytes]) -> list[bytes]:
@@ -54,15 +64,20 @@ class Renewer:
             return [] if self._has_newest_root(own) else [certificates.encode_chain(own).encode()]
         offers, revoked = [], authority.read_revocations().institutions
         known = select_certificates([*held_pems, *self._institution_pems], authority.roots)
-        for digest, each in known.items():
-            if digest not in self._institution_digests or each.institution in revoked:
+        for digest, institution_certificate in known.items():
+            if (
+                digest not in self._institution_digests
+                or institution_certificate.institution in revoked
+            ):
                 continue
-            if each.root_number == newest_number:
-                offers.append(each.pem)
+            if institution_certificate.root_number == newest_number:
+                offers.append(institution_certificate.pem)
             else:
-                renewed = self._certify_institution(_decode_chain(each.pem.decode())[0])
+                renewed = self._certify_institution(
+                    _decode_chain(institution_certificate.pem.decode())[0]
+                )
                 offers.append(certificates.encode_chain(renewed).encode())
-                self.certified_institutions.add(each.institution)
+                self.certified_institutions.add(institution_certificate.institution)
         return sorted(set(offers).difference(held_pems))
 
     def list_outdated_institutions(self, held_pems: list[bytes]) -> set[str]:
@@ -72,8 +87,15 @@ class Renewer:
             is_current = self._has_newest_root(authority.issuer.certificate)
             return set() if is_current else {authority.institution}
         held = select_certificates(held_pems, authority.roots).values()
-        names = {*self._admissions, *(each.institution for each in held)}
-        current_names = {each.institution for each in held if each.root_number == newest_number}
+        names = {
+            *self._admissions,
+            *(institution_certificate.institution for institution_certificate in held),
+        }
+        current_names = {
+            institution_certificate.institution
+            for institution_certificate in held
+            if institution_certificate.root_number == newest_number
+        }
         return names - current_names - authority.read_revocations().institutions
 
     def is_responsible(self, name: str) -> bool:

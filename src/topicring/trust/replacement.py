@@ -81,9 +81,9 @@ def list_outdated_publishers(authority: Authority) -> list[str]:
 def list_unrecorded_publishers(authority: Authority, publishers: Iterable[str]) -> list[str]:
     """Return those of `publishers` whose tokens another copy of the directory may have issued."""
     issuances, revocations = authority.read_issuances(), authority.read_revocations()
-    known = {each.name for each in issuances if each.token_id}
+    known = {issuance.name for issuance in issuances if issuance.token_id}
     known.update(publisher for publisher, _ in group_publisher_entries(revocations))
-    institutions = {each.name for each in issuances if each.institution_digest}
+    institutions = {issuance.name for issuance in issuances if issuance.institution_digest}
     institutions |= revocations.institutions
     return sorted(
         name

@@ -46,8 +46,8 @@ class RevocationList(msgspec.Struct, frozen=True):
             return self
         return RevocationList(
             self.version,
-            frozenset(each for each in self.token_ids if is_within(each, signer)),
-            frozenset(each for each in self.peer_names if is_within(each, signer)),
+            frozenset(token_id for token_id in self.token_ids if is_within(token_id, signer)),
+            frozenset(name for name in self.peer_names if is_within(name, signer)),
         )
 
 
@@ -114,8 +114,8 @@ def _compute_digest(entry_ids: Collection[str]) -> str:
 def unite_lists(revocation_lists: Iterable[RevocationList]) -> RevocationList:
     lists = list(revocation_lists)
     return RevocationList(
-        max((each.version for each in lists), default=0),
-        frozenset().union(*(each.token_ids for each in lists)),
-        frozenset().union(*(each.peer_names for each in lists)),
-        frozenset().union(*(each.institutions for each in lists)),
+        max((revocation_list.version for revocation_list in lists), default=0),
+        frozenset().union(*(revocation_list.token_ids for revocation_list in lists)),
+        frozenset().union(*(revocation_list.peer_names for revocation_list in lists)),
+        frozenset().union(*(revocation_list.institutions for revocation_list in lists)),
     )

@@ -77,7 +77,11 @@ def fetch_segment(urls, start, end):
     while cursor:
         path = f"/v1/descriptors?limit=10000&timeout_ms={TIMEOUT_MS}&cursor={cursor}"
         page = fetch_document(urls, path)
-        documents = [each for each in page["descriptors"] if end is None or each["id"] < end]
+        documents = [
+            descriptor
+            for descriptor in page["descriptors"]
+            if end is None or descriptor["id"] < end
+        ]
         cursor = page["next_cursor"] if len(documents) == len(page["descriptors"]) else None
         written_rows, digest = reduce_page(documents, previous_id)
         rows += written_rows

@@ -86,13 +86,15 @@ def _format_queries(window, samples, regions):
     by_region = [[sample for sample in samples if sample.region == region] for region in regions]
     answers = [sample for sample in samples if sample.miss is None]
     percentiles = [
-        _format_percentile([sample.latency for sample in each if sample.miss is None], 0.99)
-        for each in by_region
+        _format_percentile([sample.latency for sample in samples if sample.miss is None], 0.99)
+        for samples in by_region
     ]
     return [
         f"{len(samples) / (window.end_time - window.start_time):.0f}",
         " ".join(text.rjust(4) for text in percentiles),
-        " ".join(_format_mean([100 * bool(s.miss) for s in each]).rjust(5) for each in by_region),
+        " ".join(
+            _format_mean([100 * bool(s.miss) for s in samples]).rjust(5) for samples in by_region
+        ),
         f"{100 * count_timely_answers(samples) / len(samples):.1f}",
         _format_mean([100 * (sample.round_count > 1) for sample in answers]),
         _format_mean([sample.contacted_count for sample in answers]),

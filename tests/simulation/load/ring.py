@@ -120,11 +120,11 @@ async def restore_balanced_ring(exchange, layout, is_empty=False):
     intervals = (
         divide_key_space(range_count) if is_empty else itertools.starmap(Interval, boundaries)
     )
-    ring_id, host_cycles = generate_id(rng), [itertools.cycle(each) for each in hosts]
+    ring_id, host_cycles = generate_id(rng), [itertools.cycle(host) for host in hosts]
     for index, interval in enumerate(intervals):
         member_count = (layout.peer_count + index) // range_count
         region_indices = ((index + offset) % len(hosts) for offset in range(member_count))
-        nodes = [create_node(exchange, next(host_cycles[each])) for each in region_indices]
+        nodes = [create_node(exchange, next(host_cycles[index])) for index in region_indices]
         range_rows = None if is_empty else rows.slice(index * size, (index + 1) * size)
         await exchange.store_group(ring_id, interval, nodes, range_rows)
     for node in exchange.nodes.values():

@@ -40,8 +40,8 @@ def create_node(index):
 def build_members(voter_ids, learner_ids=()):
     """The last digit of a member's id is the index of its peer."""
     return tuple(
-        Member(each, PeerInfo(f"p{each % 10}", "", "", ""), each in voter_ids)
-        for each in (*voter_ids, *learner_ids)
+        Member(member_id, PeerInfo(f"p{member_id % 10}", "", "", ""), member_id in voter_ids)
+        for member_id in (*voter_ids, *learner_ids)
     )
 
 

@@ -37,7 +37,9 @@ def count_regions(members):
 
 def compute_tolerance(states_by_id, voter_ids):
     """Return how many more voters can fail before a majority is lost."""
-    return sum(states_by_id[each].is_healthy for each in voter_ids) - (len(voter_ids) // 2 + 1)
+    return sum(states_by_id[voter_id].is_healthy for voter_id in voter_ids) - (
+        len(voter_ids) // 2 + 1
+    )
 
 
 def plan_all_steps(states, can_shrink=False):
@@ -47,8 +49,8 @@ def plan_all_steps(states, can_shrink=False):
     while members := plan_members(states, LEADER_ID, can_shrink):
         old_ids, new_ids = get_voter_ids(steps[-1]), get_voter_ids(members)
         assert len(old_ids - new_ids) <= 1 and len(new_ids - old_ids) <= 1
-        assert all(by_id[each].is_healthy for each in new_ids - old_ids)
-        assert len({by_id[each].member.peer.name for each in new_ids}) == len(new_ids)
+        assert all(by_id[member_id].is_healthy for member_id in new_ids - old_ids)
+        assert len({by_id[member_id].member.peer.name for member_id in new_ids}) == len(new_ids)
         if not can_shrink and len(old_ids) <= 5:
             assert compute_tolerance(by_id, new_ids) >= compute_tolerance(by_id, old_ids)
         assert LEADER_ID in get_voter_ids(members)

@@ -246,7 +246,7 @@ class RingModel:
                 request = membership_messages.JoinRequest(group_id, member, is_new)
                 with contextlib.suppress(TopicringError, ProcessKilledError):
                     await group.process.run(group.reconfigurator.admit_member(request))
-                if member.id in (each.id for each in group.members):
+                if member.id in (member.id for member in group.members):
                     break
             avoided_ids.append(group_id)
             await asyncio.sleep(delay * self.rng.uniform(0.5, 1.5))

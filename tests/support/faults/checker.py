@@ -67,7 +67,9 @@ class Checker:
         `clock_error` bounds the difference between the recording hosts' wall clocks, in seconds.
         """
         self.metric = histories[0].header.metric
-        offsets = {each.header.clock_id: each.header.wall_clock_offset for each in histories}
+        offsets = {
+            history.header.clock_id: history.header.wall_clock_offset for history in histories
+        }
         self._clock_shifts = {
             reader: {
                 writer: (offset - other - clock_error, offset - other + clock_error)
@@ -179,7 +181,7 @@ class Checker:
         parts = list(itertools.takewhile(bool, map(self._written_registers.get, names)))
         acknowledged = [register for register in parts if register.id]
         yield from name_promises("P1", reads.check_omissions(rows, acknowledged, span))
-        if not rows and any(each.writes[0].acknowledged_at < call.start for each in parts):
+        if not rows and any(part.writes[0].acknowledged_at < call.start for part in parts):
             yield "P1", f"overlapping updates left {call.source} no descriptor"
 
     def _convert_rows(self, call):

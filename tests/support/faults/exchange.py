@@ -306,4 +306,6 @@ def is_healthy(statuses, ranges):
             or len(names & set(key_range["healthy_voters"])) < min(5, len(statuses))
         ):
             return False
-    return {status["group_id"] for status in statuses} == {each["group"] for each in ranges}
+    return {status["group_id"] for status in statuses} == {
+        ring_range["group"] for ring_range in ranges
+    }

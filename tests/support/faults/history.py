@@ -157,7 +157,9 @@ def read_calls(path, call_type=None):
     )
     call_types = WRITE_TYPES if call_type is Write else [call_type]
     prefix = (
-        tuple(f'{{"type":"{each.__name__}"'.encode() for each in call_types) if call_type else b""
+        tuple(f'{{"type":"{call_type.__name__}"'.encode() for call_type in call_types)
+        if call_type
+        else b""
     )
     with path.open("rb", buffering=1 << 20) as file:
         file.readline()

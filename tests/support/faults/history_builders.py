@@ -26,7 +26,9 @@ def build_query(start, *rows, k=2, **fields):
 
 def find_promises(*histories, **options):
     checker = Checker(histories, **options)
-    return {each.promise for history in histories for each in checker.find_violations(history)}
+    return {
+        violation.promise for history in histories for violation in checker.find_violations(history)
+    }
 
 
 NEW, FIRST, SECOND, THIRD = map(build_row, range(4))

@@ -131,7 +131,7 @@ class Recorder:
     async def fetch_count(self):
         if document := await self._send_request(count := Count(), "/v1/publishers"):
             count.descriptor_count = sum(
-                each["descriptor_count"] for each in document["publishers"]
+                entry["descriptor_count"] for entry in document["publishers"]
             )
         self.record_call(count)
 

@@ -52,12 +52,14 @@ def check_file(path, calls_per_block):
 
 def summarize_reports(reports):
     summary = {
-        "outcomes": dict(sorted(sum((each.outcomes for each in reports), Counter()).items())),
-        "listing_sizes": [size for each in reports for size in each.listing_sizes],
-        "violation_count": sum(each.violation_count for each in reports),
+        "outcomes": dict(sorted(sum((report.outcomes for report in reports), Counter()).items())),
+        "listing_sizes": [size for report in reports for size in report.listing_sizes],
+        "violation_count": sum(report.violation_count for report in reports),
     }
     for name, call_type in (("query_ms", Query), ("write_attempt_ms", Write)):
-        if seconds := [value for each in reports for value in each.durations.get(call_type, ())]:
+        if seconds := [
+            value for report in reports for value in report.durations.get(call_type, ())
+        ]:
             quantiles = (1000 * np.quantile(seconds, [0.5, 0.99, 1])).round(1).tolist()
             summary[name] = dict(zip(("p50", "p99", "max"), quantiles, strict=True))
     return summary

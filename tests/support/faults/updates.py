@@ -26,7 +26,10 @@ async def run_overlapping_updates(workload):
     async def update_source(row):
         await asyncio.sleep(random.uniform(0, MAX_UPDATE_DELAY))
         if (write := await recorder.send_write([row])).status == 200:
-            row.id, others = write.rows[0].id, [each for each in rows if each is not row]
+            row.id, others = (
+                write.rows[0].id,
+                [other_row for other_row in rows if other_row is not row],
+            )
             timeout_ms = random.choice(TIMEOUTS_MS)
             return await recorder.send_source_deletion(row.id, others, timeout_ms=timeout_ms)
         return None

@@ -74,7 +74,7 @@ class Workload:
             lambda _: self.recorder.fetch_count(): min(rate, updates.COUNT_RATE),
         }
         await asyncio.gather(
-            *(self._schedule_operations(*each, is_stopped) for each in rates.items())
+            *(self._schedule_operations(*arguments, is_stopped) for arguments in rates.items())
         )
 
     def stop_load(self):

@@ -122,7 +122,7 @@ class Fuzzer:
             server.peer.name for server in self._list_intact_servers() if server.log.last_index
         }
         return any(
-            2 * sum(configuration.get_member(each).peer.name in names for each in slot_ids)
+            2 * sum(configuration.get_member(slot_id).peer.name in names for slot_id in slot_ids)
             <= len(slot_ids)
             for slot_ids in rules.list_small_sets(configuration)
         )
@@ -184,7 +184,9 @@ class Fuzzer:
                 continue
             names = {voter.peer.name for voter in voters}
             candidates = [member for member in members if member.peer.name not in names]
-            changed = self._rng.choice([each for each in members if each.id != server.member_id])
+            changed = self._rng.choice(
+                [member for member in members if member.id != server.member_id]
+            )
             if not changed.is_voter or len(voters) > self._min_voter_count:
                 members.remove(changed)
                 if self._rng.random() < 0.6 and (changed.is_voter or changed in candidates):
@@ -209,9 +211,9 @@ class Fuzzer:
             # Any other event may have come between the two steps.
             with contextlib.suppress(UnavailableError, ValueError):
                 is_known = all(
-                    server.log.configuration.get_member(each.id)
-                    or each.id not in self.group.peer_names
-                    for each in members
+                    server.log.configuration.get_member(member.id)
+                    or member.id not in self.group.peer_names
+                    for member in members
                 )
                 voter_count = sum(member.is_voter for member in members)
                 if (
@@ -413,7 +415,9 @@ class ClockFuzzer(Fuzzer):
             members = server.log.configuration.members
             voter_ids = [member.id for member in members if member.is_voter]
             if server.member_id in voter_ids:
-                removed_id = next(each for each in voter_ids if each != server.member_id)
+                removed_id = next(
+                    voter_id for voter_id in voter_ids if voter_id != server.member_id
+                )
                 if server.prepare_change(member for member in members if member.id != removed_id):
                     self.group.counters["lease_revocations"] += 1
 

@@ -451,7 +451,9 @@ class Group:
         self._events = []
         self._sequence = itertools.count()
         member_ids = range(1, voter_count + learner_count + 1)
-        members = tuple(create_member(each, each <= voter_count) for each in member_ids)
+        members = tuple(
+            create_member(member_id, member_id <= voter_count) for member_id in member_ids
+        )
         configuration = Configuration(1, tuple(map(self.locate_member, members)))
         base = SnapshotPoint(1, 1, set_best_mode(configuration))
         self.servers = {member_id: Server(self, member_id, base) for member_id in member_ids}

@@ -66,7 +66,11 @@ class IsolatedInjector(FaultInjector):
     def can_kill(self, node):
         """A split or a promotion during the fault may have made `node` a necessary voter."""
         nodes = self.exchange.nodes.values()
-        running_names = {each.name for each in nodes if each.is_running and each is not node}
+        running_names = {
+            other_node.name
+            for other_node in nodes
+            if other_node.is_running and other_node is not node
+        }
         return all(
             len(voters & running_names) >= COPY_COUNT
             for group_id, voters in self._find_voter_sets().items()

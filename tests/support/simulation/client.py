@@ -150,7 +150,9 @@ class CheckedClient:
         results, missing = reply
         writes = request.finish_attempt(history, tick, results.keys(), missing)
         outcomes = list(map(_convert_conflict, results.values()))
-        if request.recorded_at < tick and any(isinstance(each, RowOutcome) for each in outcomes):
+        if request.recorded_at < tick and any(
+            isinstance(outcome, RowOutcome) for outcome in outcomes
+        ):
             raise ViolationError(f"{label} deleted in a repeat after its first response")
         request.recorded_at = min(request.recorded_at, history.take_tick())
         is_complete = self._record_results(label, tick, writes, outcomes) == writes and not missing

@@ -71,10 +71,14 @@ async def run_cut_off_operator(injector):
             return
         node = rng.choice(list(exchange.nodes.values()))
         names = {member.peer.name for member in injector.get_members(node)}
-        others = [each for each in exchange.nodes.values() if each.name in names - {node.name}]
+        others = [
+            other_node
+            for other_node in exchange.nodes.values()
+            if other_node.name in names - {node.name}
+        ]
         nodes = [node, *rng.sample(others, rng.randint(0, len(others)))]
         injector.record_fault("cut_off_operator", nodes)
-        partition = Partition(frozenset(each.label for each in nodes))
+        partition = Partition(frozenset(node.label for node in nodes))
         exchange.fabric.add_partition(partition)
         if rng.random() < 0.7:
             await cut_power(injector, "power_loss", get_hosts(nodes), rng.uniform(0.1, 2.0))

@@ -120,7 +120,7 @@ class FaultModel:
         """Return a `ClockFault` to pass to `end_clock_fault`, or None."""
         fault = ClockFault(frozenset(host.institution for host in hosts), is_wall_only)
         faults = [*self._clock_faults, fault]
-        institutions = frozenset().union(*(each.institutions for each in faults))
+        institutions = frozenset().union(*(fault.institutions for fault in faults))
         if len(institutions) > MAX_FAULTY_INSTITUTIONS and not all(f.is_wall_only for f in faults):
             return None
         self._clock_faults = faults

@@ -198,7 +198,7 @@ def _create_observer(peer, monitor):
         nonlocal replica, applied_index, fences
         if peer.membership.fences.fences is not fences:
             fences = peer.membership.fences.fences
-            for group_id in (each for fence in fences for each in fence.dead_ids):
+            for group_id in (member_id for fence in fences for member_id in fence.dead_ids):
                 monitor.fence_group(group_id)
         # The previous replica comes first: one callback can both advance and replace it.
         if replica is not None and replica.log.applied_index != applied_index:

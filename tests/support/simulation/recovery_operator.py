@@ -76,11 +76,13 @@ def _is_ring_waiting(exchange):
     """Whether all peers were down together, and each group has a voter that was destroyed."""
     memberships = [node.peer.membership.current for node in exchange.nodes.values() if node.replica]
     waiting_ids = {
-        each.replica.identity.group_id
-        for each in memberships
-        if any(peer.name not in exchange.nodes for peer in each.fence_check.list_unheard_voters())
+        membership.replica.identity.group_id
+        for membership in memberships
+        if any(
+            peer.name not in exchange.nodes for peer in membership.fence_check.list_unheard_voters()
+        )
     }
-    logs = [each.replica.log for each in memberships]
+    logs = [membership.replica.log for membership in memberships]
     return all(log.is_suspended and log.identity.group_id in waiting_ids for log in logs)
 
 

@@ -81,8 +81,10 @@ async def _restore_recent_disk(exchange, rng, workload):
             identity, nodes = node.stored_identity, exchange.nodes.values()
             # While `node` keeps its id, the group has a majority. No fork justifies `--keep`.
             has_lost_id = identity is None or identity.member_id != member_id
-            if has_lost_id and not all(each.is_ready for each in nodes):
-                await recover_ranges(exchange, next(each for each in nodes if each is not node))
+            if has_lost_id and not all(node.is_ready for node in nodes):
+                await recover_ranges(
+                    exchange, next(other_node for other_node in nodes if other_node is not node)
+                )
         if is_observed:
             await exchange.wait_until(lambda: _has_new_id_or_term(node, member_id, log.term))
     await asyncio.sleep(5)

@@ -39,7 +39,7 @@ class UpdateSource:
             return
         keys = [registration.writes[0].key for registration in registrations]
         if await asyncio.gather(*map(client.get_descriptor, keys)) == [False] * len(keys):
-            own_writes = [write for each in deletions for write in each.writes.values()]
+            own_writes = [write for deletion in deletions for write in deletion.writes.values()]
             writes = [write for key in keys for write in client.history.get_writes(key)]
             # Other operations may have deleted a key too.
             if all(write.payload is not None or write in own_writes for write in writes):

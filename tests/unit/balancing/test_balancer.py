@@ -129,7 +129,9 @@ def test_shifts_terminate_wherever_the_boundaries_fall_in_their_windows():
 def test_distant_capacity_is_reached_by_a_relocation():
     records = build_ring([20_000, *[10_800] * 4, 1_000, 5_800], [9, *[5] * 6])
     actions = collect_actions(records)
-    assert {index: each[0] for index, each in actions.items()} == {5: Relocate(records[6])}
+    assert {index: group_actions[0] for index, group_actions in actions.items()} == {
+        5: Relocate(records[6])
+    }
     claim = Balancer(MANIFEST, random.Random(1)).choose_claim(build_map(records), 0.0, ())
     assert claim == Claim(records[0], 2, "rows")
 
@@ -237,7 +239,7 @@ def test_joiner_prefers_repair_and_its_previous_group_but_not_always():
 
 def test_joiner_always_chooses_a_group_that_needs_it_for_writes():
     records, peer = build_ring([10_000] * 4, [3, 2, 1, 5]), build_member(1).peer
-    set_load(records, 3, unreachable_ids=tuple(each.id for each in records[3].members[2:]))
+    set_load(records, 3, unreachable_ids=tuple(member.id for member in records[3].members[2:]))
     assert count_choices(records, peer) == {2: 200}
     assert choose_group(MANIFEST, build_map(records), peer, random.Random(1), [2]) == records[2]
 
@@ -256,7 +258,9 @@ def generate_ring(rng):
     row_counts = rng.choices([0, 3, 260, 900, 5_000, 400_000], k=count)
     records = build_ring(row_counts, rng.choices([3, 5, 6, 12, 40], k=count))
     for index, record in enumerate(records):
-        partner_id = rng.choice([each for each in range(1, 10) if each != record.group_id])
+        partner_id = rng.choice(
+            [group_id for group_id in range(1, 10) if group_id != record.group_id]
+        )
         handoff = HandoffSummary(rng.choice(["source", "target"]), partner_id, record.interval)
         unreachable = record.members[: rng.choice([0, 0, 2, 40])]
         set_load(
@@ -321,19 +325,21 @@ def build_regional_ring(region_counts):
     records = build_ring([10_000] * len(region_counts), list(map(sum, region_counts)))
     for index, (record, (east_count, _)) in enumerate(zip(records, region_counts, strict=True)):
         members = [
-            replace(each, peer=replace(each.peer, region="east" if rank < east_count else "west"))
-            for rank, each in enumerate(record.members)
+            replace(
+                member, peer=replace(member.peer, region="east" if rank < east_count else "west")
+            )
+            for rank, member in enumerate(record.members)
         ]
         records[index] = replace(record, members=assign_slots(members))
     return records
 
 
 def mark_absent(record, region):
-    members = [replace(each, is_absent=each.peer.region == region) for each in record.members]
+    members = [replace(member, is_absent=member.peer.region == region) for member in record.members]
     return replace(
         record,
-        members=tuple(each for each in members if not each.is_absent),
-        absent_members=tuple(each for each in members if each.is_absent),
+        members=tuple(member for member in members if not member.is_absent),
+        absent_members=tuple(member for member in members if member.is_absent),
     )
 
 
@@ -346,7 +352,7 @@ def test_group_with_few_members_in_a_region_gets_a_learner_of_that_region():
 @pytest.mark.parametrize("returned_count", [0, 2])
 def test_absent_region_causes_no_action_while_it_is_away_or_returns(returned_count):
     records = build_regional_ring([(10, 10), (8, 10), (12, 10), (10, 10)])
-    records[returned_count:] = [mark_absent(each, "west") for each in records[returned_count:]]
+    records[returned_count:] = [mark_absent(record, "west") for record in records[returned_count:]]
     manifest = Manifest(exchange_id="test", group_size=20)
     assert collect_actions(records, duration=100, manifest=manifest) == {}
 

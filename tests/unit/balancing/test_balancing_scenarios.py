@@ -95,9 +95,15 @@ def test_flash_crowd_shares_scarce_learners_evenly(loaded_model):
     workload, ranges = loaded_model.workload, loaded_model.ranges
     workload.query_rate, workload.hot_topic = 400, 50
     assert loaded_model.run_until_settled() < 60
-    hot = [each for each in ranges if workload.compute_query_rate(each.interval, len(ranges)) > 120]
+    hot = [
+        ring_range
+        for ring_range in ranges
+        if workload.compute_query_rate(ring_range.interval, len(ranges)) > 120
+    ]
     counts = [len(group.members) for group in hot]
-    assert min(counts) >= 10 or all(len(each.members) == 5 for each in ranges if each not in hot)
+    assert min(counts) >= 10 or all(
+        len(ring_range.members) == 5 for ring_range in ranges if ring_range not in hot
+    )
     assert max(counts) - min(counts) <= 2
     assert set(loaded_model.action_counts) == {"Donate"}
 
@@ -138,7 +144,9 @@ def test_groups_are_repaired_after_failures(loaded_model):
     loaded_model.run_for(90)
     live_names = loaded_model.get_peer_names()
     for group in loaded_model.ranges:
-        assert sum(each.is_voter and each.peer.name in live_names for each in group.members) == 5
+        assert (
+            sum(member.is_voter and member.peer.name in live_names for member in group.members) == 5
+        )
 
 
 @pytest.mark.parametrize("select", [min, max], ids=["oversized", "small"])
@@ -149,7 +157,11 @@ def test_dead_group_does_not_block_balancing(select):
         model.kill_peer(member.peer.name)
     load_rows(model, 1_500_000)
     assert len(model.ranges) >= 20
-    counts = [model.workload.count_rows(each.interval) for each in model.ranges if each is not dead]
+    counts = [
+        model.workload.count_rows(ring_range.interval)
+        for ring_range in model.ranges
+        if ring_range is not dead
+    ]
     assert max(counts) <= 1.25 * 1_500_000 / len(model.ranges)
 
 

@@ -149,7 +149,9 @@ def assign_institutions(states, institutions):
 
 
 def count_voter_institutions(members):
-    return sorted(Counter(each.peer.institution for each in members if each.is_voter).values())
+    return sorted(
+        Counter(member.peer.institution for member in members if member.is_voter).values()
+    )
 
 
 @pytest.mark.parametrize(
@@ -172,8 +174,10 @@ def test_split_and_donation_supply_missing_institutions():
     states = assign_institutions(build_states("a" * 13), "uvwxy" + "uuuuvwxy")
     assert count_voter_institutions(choose_split_members(states, 5)) == [1] * 5
     members = assign_institutions(build_states("aaaaa"), "uuvwy")
-    target = replace(build_record(2, KEY_SPACE), members=tuple(each.member for each in members))
-    assert [each.peer.institution for each in choose_donated_members(states, 1, target)] == ["x"]
+    target = replace(build_record(2, KEY_SPACE), members=tuple(member.member for member in members))
+    assert [member.peer.institution for member in choose_donated_members(states, 1, target)] == [
+        "x"
+    ]
 
 
 def test_random_groups_reach_a_stable_configuration():

@@ -98,7 +98,9 @@ async def test_load_retries_a_partly_failed_batch_but_not_a_refused_token():
 
     async def send_next_status(request):
         keys.append(request.headers["Idempotency-Key"])
-        sources.append([each["source"] for each in (await request.json())["descriptors"]])
+        sources.append(
+            [descriptor["source"] for descriptor in (await request.json())["descriptors"]]
+        )
         failure = {"id": "", "error": {"code": "overloaded", "message": ""}}
         body = {"results": [{"id": ""}, failure] * 5} if statuses[0] == 207 else {}
         return web.json_response(body, status=statuses.pop(0))

@@ -79,7 +79,7 @@ async def test_close_ends_the_calls_in_progress(server, monkeypatch):
         sent, waiting = await asyncio.gather(*tasks, return_exceptions=True)
         assert isinstance(sent, topicring.OutcomeUnknownError)
         assert isinstance(waiting, topicring.UnavailableError)
-        assert [each async for each in client.list_descriptors(source="b")] == []
+        assert [descriptor async for descriptor in client.list_descriptors(source="b")] == []
 
 
 async def test_close_ends_calls_that_have_sent_no_request_yet(server):
@@ -92,4 +92,4 @@ async def test_close_ends_calls_that_have_sent_no_request_yet(server):
         _, single_error, bulk_error = await asyncio.gather(*tasks, return_exceptions=True)
         assert isinstance(single_error, topicring.UnavailableError)
         assert list(bulk_error.refused) == [0, 1]
-        assert {each.source async for each in client.list_descriptors()} <= {"a"}
+        assert {descriptor.source async for descriptor in client.list_descriptors()} <= {"a"}

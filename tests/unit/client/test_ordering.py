@@ -165,7 +165,7 @@ def test_every_partial_answer_warns(client, server, action, expected_count):
         warnings.simplefilter(action, topicring.PartialResultWarning)
         for _ in range(5):
             client.query(np.zeros(3))
-    assert [each.category for each in records].count(
+    assert [record.category for record in records].count(
         topicring.PartialResultWarning
     ) == expected_count
 

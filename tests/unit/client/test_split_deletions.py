@@ -33,7 +33,7 @@ class ProxiedRange(ScriptedShell):
         is_deletion = "/delete" in request.target
         flags = {each: records.setdefault(each, each in self._stored_ids) for each in ids}
         self._stored_ids.difference_update(ids if is_deletion else ())
-        results = [{"id": each, "deleted": flag} for each, flag in flags.items()]
+        results = [{"id": descriptor_id, "deleted": flag} for descriptor_id, flag in flags.items()]
         response = HttpResponse(200, json.dumps({"results": results}).encode())
         return self._first_reply if is_first else response
 

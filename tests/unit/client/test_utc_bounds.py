@@ -49,7 +49,10 @@ def check_bound(bound, earlier, equal, later, others):
         MIDNIGHT.astimezone(datetime.timezone(datetime.timedelta(seconds=561))),
         pd.Timestamp(MIDNIGHT),
         pd.Timestamp(MIDNIGHT).tz_convert("America/New_York"),
-        *({"utc": each} for each in (MIDNIGHT, *NAIVE_MIDNIGHTS, "2026-03-01T00:00:00Z", EQUAL)),
+        *(
+            {"utc": instant}
+            for instant in (MIDNIGHT, *NAIVE_MIDNIGHTS, "2026-03-01T00:00:00Z", EQUAL)
+        ),
     ],
     ids=repr,
 )

@@ -76,5 +76,5 @@ async def test_only_a_peer_with_queries_fetches_during_a_bulk_load(has_queries):
 async def test_silent_range_does_not_keep_the_others_from_being_fetched():
     exchange = start_exchange("always")
     exchange.fail_group(0, SILENT)
-    assert [each for each in await list_fetched_groups(exchange) if each] == [1, 2, 3]
+    assert [group for group in await list_fetched_groups(exchange) if group] == [1, 2, 3]
     await exchange.coordinator.close()

@@ -197,7 +197,7 @@ async def test_peers_on_one_host_give_one_reading(shared_host):
     exchange = LeasedExchange(range_count=1, clock_source_count=1)
     [record] = exchange.true_map.get_records()
     members = tuple(
-        replace(each, peer=replace(each.peer, host="paused")) for each in record.members
+        replace(member, peer=replace(member.peer, host="paused")) for member in record.members
     )
     exchange.update_group(record.group_id, members=members)
     exchange.gossip.merge_records(exchange.true_map.get_records())

@@ -52,7 +52,7 @@ async def test_budget_searches_the_nearest_ranges_and_names_all_others_that_matt
         order = partition.rank_intervals(vector.tobytes())[1]
         assert set(answer.searched) <= {partition.intervals[i] for i in order[:max_ranges]}
         assert answer.hits == exchange.compute_hits(vector, k, answer.missing)
-        assert all(IntervalSet(answer.missing).find_gaps(each) for each in answer.searched)
+        assert all(IntervalSet(answer.missing).find_gaps(interval) for interval in answer.searched)
         assert not answer.has_failed_range
         assert len(answer.searched) == max_ranges or not answer.missing
         partial_count += answer.hits != exchange.compute_hits(vector, k)

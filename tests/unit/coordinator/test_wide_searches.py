@@ -110,7 +110,7 @@ async def test_silent_ranges_keep_no_slot(silent_count, query_count):
         client.exchange.fail_group(index, SILENT)
     answers = await client.send_wide_queries(query_count)
     start = client.exchange.get_interval(RANGE_COUNT - silent_count).start
-    assert [[each.start for each in answer.missing] for answer in answers] == [
+    assert [[interval.start for interval in answer.missing] for answer in answers] == [
         [start]
     ] * query_count
 

@@ -100,7 +100,7 @@ def test_interrupted_sync_is_completed_on_another_machine(
     versions = {f"s{index}": [] for index in range(200)}
     for row in export_rows(run_command):
         versions[row["source"]].append(row["vector"][2])
-    assert all(each.count(1) == 2 or each.count(2) == 2 for each in versions.values())
+    assert all(version.count(1) == 2 or version.count(2) == 2 for version in versions.values())
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
     result = run_command("sync", content=create_topics(2))
     assert result.exit_code == 0, result.stderr

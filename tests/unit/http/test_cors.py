@@ -48,7 +48,7 @@ def test_answers_and_refusals_of_reads_are_readable(cors_server, allowed_origin,
     monkeypatch.setattr(cors_server.coordinator.admission, "admit_request", refuse_request)
     responses.append(send_query(cors_server))
     assert [response.status for response in responses] == [204, 200, 200, 400, 429]
-    assert all(each.headers.get_all(ALLOW_ORIGIN) == [allowed_origin] for each in responses)
+    assert all(response.headers.get_all(ALLOW_ORIGIN) == [allowed_origin] for response in responses)
 
 
 def test_writes_and_other_origins_get_no_header(cors_server, allowed_origin):

@@ -84,7 +84,9 @@ def test_burst_of_https_uploads_is_served_beside_failed_handshakes(
         server = HttpServer(peer, verifier, "127.0.0.1:0", server_context, False)
         await server.start()
         clients = [(create_anonymous_context(), request), (None, b"GET / HTTP/1.0\r\n\r\n")] * 4
-        lines = await asyncio.gather(*(fetch_status_line(server.port, *each) for each in clients))
+        lines = await asyncio.gather(
+            *(fetch_status_line(server.port, *client) for client in clients)
+        )
         await server.close()
         return lines
 

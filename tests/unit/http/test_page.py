@@ -261,7 +261,9 @@ def test_ring_follows_the_map_and_marks_a_partial_answer(page, server):
         9, intervals[9], 4, handoff=HandoffSummary("source", 11, intervals[9])
     )
     last = create_record(199, intervals[199], descriptor_count=12_345)
-    members = [replace(each, peer=replace(each.peer, institution="oslo")) for each in last.members]
+    members = [
+        replace(member, peer=replace(member.peer, institution="oslo")) for member in last.members
+    ]
     records[199] = replace(last, members=tuple(members))
     server.peer.set_records(records)
     server.coordinator.searched, server.coordinator.missing = intervals[3:6], intervals[-1:]
@@ -288,7 +290,9 @@ def test_ring_follows_the_map_and_marks_a_partial_answer(page, server):
 
 def test_leaderless_range_raises_an_alert_and_is_not_counted(page, server):
     intervals = enumerate(create_intervals(2))
-    server.peer.set_records([create_record(*each, descriptor_count=70) for each in intervals])
+    server.peer.set_records(
+        [create_record(*interval, descriptor_count=70) for interval in intervals]
+    )
     server.peer.leaderless_ids = {1}
     expect(page.locator("#ring-error")).to_contain_text("No live leader in 1 range")
     expect(page.locator("#range-details")).to_contain_text("no live leader")

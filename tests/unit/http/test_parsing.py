@@ -25,7 +25,7 @@ def parse_chunks(chunks):
 
 def test_requests_do_not_depend_on_how_the_bytes_arrive():
     requests = list(parse_chunks([STREAM]).requests)
-    assert [(each.path, each.body, each.is_keep_alive) for each in requests] == [
+    assert [(request.path, request.body, request.is_keep_alive) for request in requests] == [
         ("/v1/query", b"GET / HTTP/1.1\r\n\r\n", True),
         ("/v1", b"abc", True),
         ("/offer", b"{}", True),
@@ -33,7 +33,9 @@ def test_requests_do_not_depend_on_how_the_bytes_arrive():
     ]
     assert requests[0].query == (("source", "a b é"), ("limit", ""))
     assert requests[0].get_header(b"x-a") == "1,2"
-    assert all(each.is_complete and not each.get_header(b"authorization") for each in requests)
+    assert all(
+        request.is_complete and not request.get_header(b"authorization") for request in requests
+    )
     for edges in [range(len(STREAM) + 1), *((0, cut, None) for cut in range(len(STREAM)))]:
         parser = parse_chunks(STREAM[start:stop] for start, stop in itertools.pairwise(edges))
         assert (list(parser.requests), parser.failure) == (requests, "")

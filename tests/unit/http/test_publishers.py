@@ -109,7 +109,7 @@ def test_only_a_token_with_limits_is_charged_and_a_refusal_writes_nothing(server
     response = server.send_request("POST", "/v1/descriptors/batch", {"descriptors": [ROW]}, limited)
     assert (response.status, server.coordinator.rows) == (403, {})
     assert server.register_descriptor([1, 2, 3], "s", unlimited)
-    assert [(each.quota, each.write_rate) for each in server.coordinator.charges] == [
+    assert [(charge.quota, charge.write_rate) for charge in server.coordinator.charges] == [
         (2_000_000, 5_000)
     ] * 2
 

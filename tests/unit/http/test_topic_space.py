@@ -49,7 +49,9 @@ def test_http_registration_needs_the_parameter(server, path, body):
     assert (response.status, server.coordinator.rows) == (400, {})
     assert "?topic_space=NAME" in response.body["error"]["message"]
     parameters = server.openapi["paths"][path]["post"]["parameters"]
-    assert [each["name"] for each in parameters if each["required"]] == ["topic_space"]
+    assert [parameter["name"] for parameter in parameters if parameter["required"]] == [
+        "topic_space"
+    ]
     response = server.send_request("POST", f"{path}?topic_space=model/1%20%26%202", body)
     assert (response.status, len(server.coordinator.rows)) == (200, 1)
 

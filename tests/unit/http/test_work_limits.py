@@ -38,9 +38,11 @@ def exchange_bytes(server, data, connection_count=1):
             stack.enter_context(socket.create_connection(("127.0.0.1", server.port), 60))
             for _ in range(connection_count)
         ]
-        for each in sockets:
-            each.sendall(data)
-        return [stack.enter_context(each.makefile("rb")).read() for each in sockets]
+        for client_socket in sockets:
+            client_socket.sendall(data)
+        return [
+            stack.enter_context(client_socket.makefile("rb")).read() for client_socket in sockets
+        ]
 
 
 def test_inspection_requests_run_one_at_a_time(server, monkeypatch):

@@ -9,8 +9,8 @@ from tests.support.recovery import CONFIGURATION
 from topicring.fencing.fence_check import FenceCheck
 
 MEMBERS = tuple(
-    replace(each, peer=replace(each.peer, host="host", boot_id="boot"))
-    for each in CONFIGURATION.members
+    replace(member, peer=replace(member.peer, host="host", boot_id="boot"))
+    for member in CONFIGURATION.members
 )
 
 
@@ -31,8 +31,8 @@ class SuspendedMember:
         self.check = FenceCheck(context, gossip, self.fences, replica)
 
     async def is_resumed_by_voters(self):
-        for each in MEMBERS[1:]:
-            await self.check._ask_peer(each.peer)
+        for member in MEMBERS[1:]:
+            await self.check._ask_peer(member.peer)
         return self.log.resume_service.called
 
 

@@ -115,14 +115,16 @@ def test_undecided_rivals_are_not_merged_into_keys_without_a_copy():
 def test_one_copy_does_not_take_the_live_range_between_two_gaps():
     live, copy = build_live_group("b", 2, MIDDLE), build_copy(build_report("a"))
     plan = create_plan([live.best, copy.member], [live], [copy])
-    assert [each.interval for each in plan.assignments] == [LOW, MIDDLE.join(HIGH)]
+    assert [assignment.interval for assignment in plan.assignments] == [LOW, MIDDLE.join(HIGH)]
 
 
 def test_member_of_a_live_group_exports_its_quarantined_copy():
     live = build_live_group("b", 2, LOW)
     copy = SurveyedCopy(build_report("a"), build_state(), is_quarantined=True)
     [assignment] = create_plan([live.best, build_report("a", 2)], [live], [copy]).assignments
-    assert assignment.peer.name == "b" and [each.peer.name for each in assignment.imports] == ["a"]
+    assert assignment.peer.name == "b" and [
+        imported.peer.name for imported in assignment.imports
+    ] == ["a"]
 
 
 def test_ring_does_not_restart_empty_while_a_joining_peer_has_a_copy():
@@ -137,7 +139,7 @@ def test_second_copy_on_one_peer_is_imported():
     quarantined = SurveyedCopy(build_report("a"), build_state(), is_quarantined=True)
     [assignment] = create_plan([current.member], [], [current, quarantined]).assignments
     assert assignment.own_interval == LOW
-    assert [each.identity for each in assignment.imports] == [quarantined.member.identity]
+    assert [imported.identity for imported in assignment.imports] == [quarantined.member.identity]
 
 
 def test_owner_that_one_side_never_fenced_may_have_writes():
@@ -255,7 +257,7 @@ def test_peer_that_is_listed_for_two_ranges_can_be_kept_for_one():
         build_copy(build_report(name, ord(name)), interval, 200 if name == "a" else 100)
         for name, interval in intervals.items()
     ]
-    replies = build_replies(*(each.member for each in holders))
+    replies = build_replies(*(holder.member for holder in holders))
     survey = Survey(replies, [], [], [build_fence(200), build_fence(100)])
     copies = list(list_copies(holders))
     low, _, high = choose_copies([KEY_SPACE], copies, survey, ["a", f"c:{HIGH_START}"])

@@ -116,7 +116,7 @@ def test_rival_recoveries_of_other_keys_are_no_contest():
 def test_kept_group_that_no_fence_covers_selects_the_side_of_its_generation(
     generation, expected_name
 ):
-    fences = [build_partial_fence(each, HIGH) for each in (200, 100)]
+    fences = [build_partial_fence(generation, HIGH) for generation in (200, 100)]
     copies = [build_owner_copy("a", 2, 100), build_owner_copy("b", 3, 200)]
     group = build_live_group("c", 4, LOW)
     group.state.generation = generation

@@ -48,5 +48,7 @@ async def test_rebooted_group_is_dead_only_if_a_range_record_proves_its_logs_old
     reports = [build_report(name, identity=Identity(1, 1, 1000 + ord(name))) for name in "abc"]
     with pytest.raises(UnavailableError, match="can still elect one"):
         await run_survey(*reports)
-    [group] = (await run_survey(*(replace(each, published_index=11) for each in reports))).groups
+    [group] = (
+        await run_survey(*(replace(report, published_index=11) for report in reports))
+    ).groups
     assert not group.is_live

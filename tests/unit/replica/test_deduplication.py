@@ -104,7 +104,9 @@ def test_evicted_spans_are_bounded_and_cover_every_added_time():
         requests.add_evicted_spans([(first, last)])
         times_ms += [first, (first + last) // 2, last]
     assert len(requests.evicted_spans) == history.MAX_EVICTED_SPANS
-    assert all(requests.is_expired(each.to_bytes(history.ISSUE_TIME_BYTES)) for each in times_ms)
+    assert all(
+        requests.is_expired(time_ms.to_bytes(history.ISSUE_TIME_BYTES)) for time_ms in times_ms
+    )
 
 
 def build_titled_rows(*titles):

@@ -35,7 +35,9 @@ def add_topic(table, center, deviation):
 @run_in_virtual_time
 async def test_estimates_follow_the_density_of_the_live_rows():
     table = DescriptorTable(MANIFEST)
-    dense, sparse, deleted = (add_topic(table, *each) for each in [(0, 1e-3), (1, 0.1), (9, 0.1)])
+    dense, sparse, deleted = (
+        add_topic(table, *arguments) for arguments in [(0, 1e-3), (1, 0.1), (9, 0.1)]
+    )
     table.delete(deleted.key_data, None)
     landmarks = await create_builder().load_landmarks(table, RECORD)
     for rows in (dense, sparse, deleted):

@@ -52,7 +52,7 @@ def test_long_record_of_version_4_replays_and_is_transferred_in_parts(monkeypatc
         source.apply_command(build_registration(1, ROWS.take(indices)))
     target, part_count = transfer_records(source)
     assert (part_count, len(source.list_keys())) == (4, 10)
-    records = [dict(each.state.history.capture().export_records()) for each in (source, target)]
+    records = [dict(side.state.history.capture().export_records()) for side in (source, target)]
     assert records[0] == records[1]
 
 

@@ -50,8 +50,8 @@ def test_equal_groups_give_two_local_partners_on_different_hosts():
     own, *others = (build_record(rng, [5] * 4) for _ in range(200))
     for member in own.members:
         partners = [find_partners(own, other, member.peer) for other in others]
-        assert all(peer.region == member.peer.region for each in partners for peer in each)
-        assert sum(len({peer.host for peer in each}) >= 2 for each in partners) >= 0.95 * len(
+        assert all(peer.region == member.peer.region for partner in partners for peer in partner)
+        assert sum(len({peer.host for peer in partner}) >= 2 for partner in partners) >= 0.95 * len(
             others
         )
         assert sum(map(len, partners)) <= 410

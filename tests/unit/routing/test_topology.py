@@ -23,7 +23,9 @@ def test_cached_paths_equal_new_ones_after_any_change_of_members():
     topology = Topology(endpoint, gossip, rng)
     for configuration_index in range(2, 400):
         index = rng.randrange(len(records))
-        members = [each for each in records[index].members if each == local or rng.random() < 0.85]
+        members = [
+            member for member in records[index].members if member == local or rng.random() < 0.85
+        ]
         members = assign_slots([*members, build_member(rng, f"r{rng.randrange(3)}")])
         records[index] = replace(
             records[index], configuration_index=configuration_index, members=members
@@ -46,7 +48,7 @@ def test_absence_and_return_pair_no_group_again():
     topology = Topology(endpoint, gossip, rng)
     topology.get_paths(other)
     for index, absent_count in enumerate([2, 3, 0], start=2):
-        absent = tuple(replace(each, is_absent=True) for each in other.members[:absent_count])
+        absent = tuple(replace(member, is_absent=True) for member in other.members[:absent_count])
         members = other.members[absent_count:]
         record = replace(other, configuration_index=index, members=members, absent_members=absent)
         range_map.merge_record(record)

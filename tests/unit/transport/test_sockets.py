@@ -21,7 +21,7 @@ async def test_every_usable_address_is_bound_once_and_to_one_port(monkeypatch):
     patch_resolver(monkeypatch, "192.0.2.1", "127.0.0.1", "127.0.0.2", "127.0.0.1")
     with contextlib.ExitStack() as stack:
         bound = map(stack.enter_context, await sockets.bind_sockets("peer.test", 0))
-        first, second = (each.getsockname() for each in bound)
+        first, second = (bound_socket.getsockname() for bound_socket in bound)
     assert (first[0], second) == ("127.0.0.1", ("127.0.0.2", first[1]))
 
 

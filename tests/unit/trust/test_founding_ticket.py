@@ -53,7 +53,9 @@ def test_init_names_the_option_if_it_stores_no_ticket(tmp_path, monkeypatch, sta
 
 
 def test_first_ring_repeats_only_an_unfinished_command(authority):
-    unfinished, finished = (RingFile("0" * 16, ("oslo:7401",), each) for each in (False, True))
+    unfinished, finished = (
+        RingFile("0" * 16, ("oslo:7401",), is_confirmed) for is_confirmed in (False, True)
+    )
     assert not check_declarations(authority, unfinished, first_ring=True, replace_ring=False)
     with pytest.raises(InvalidRequestError, match="records ring"):
         check_declarations(authority, finished, first_ring=True, replace_ring=False)

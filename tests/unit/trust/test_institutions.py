@@ -202,14 +202,16 @@ def test_retired_root_keeps_only_revocations_and_institutions_tokens(authority, 
     new_token = authority.issue_token("lab")
     assert replacement.list_outdated_publishers(authority) == []
     verifier = peer.add_root_updates(authority.roots.signed_updates).create_token_verifier()
-    assert all(verifier.verify_token(each, 0) for each in (own_token, new_token, institution_token))
+    assert all(
+        verifier.verify_token(token, 0) for token in (own_token, new_token, institution_token)
+    )
 
     assert identify_client(peer, authority.issue_peer("alta")) == ("alta", "")  # Without updates.
 
     replacement.retire_root(authority)
     current = peer.add_root_updates(reversed(authority.roots.signed_updates))
     verifier.set_roots(current.load_roots())
-    assert all(verifier.verify_token(each, 0) for each in (new_token, institution_token))
+    assert all(verifier.verify_token(token, 0) for token in (new_token, institution_token))
     assert current.verify_revocations(authority.read_signed_revocations()).peer_names == {"bergen"}
     key = certificates.generate_key()
     unadmitted = certificates.create_institution_certificate(

@@ -340,7 +340,9 @@ class Reconfigurator:
         if not configuration.admits_version(peer):
             # The peer reports an invalid request and exits, but otherwise tries another group.
             versions = (record.protocol_version for record in self._range_map.get_records())
-            is_final = self._range_map.is_complete and all(each > peer.version for each in versions)
+            is_final = self._range_map.is_complete and all(
+                version > peer.version for version in versions
+            )
             raise (InvalidRequestError if is_final else UnavailableError)(
                 f"all members have protocol version {configuration.version}, and {peer.name} has "
                 f"{peer.version}: upgrade topicring"

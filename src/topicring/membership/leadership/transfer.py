@@ -241,7 +241,9 @@ class LeadershipTransfer:
 
     def _list_other_voters(self) -> list[MemberState]:
         states = self._reconfigurator.get_states()
-        return [each for each in states if each.member.is_voter and each.member.id != self._own_id]
+        return [
+            state for state in states if state.member.is_voter and state.member.id != self._own_id
+        ]
 
     def _have_others_resigned(self) -> bool:
         count = sum(state.avoids_leading for state in self._list_other_voters())
@@ -282,10 +284,10 @@ class LeadershipTransfer:
         states = self._reconfigurator.get_states()
         if impairment is not Impairment.SLOW_DISK:  # Any other fault makes the others seem late.
             states = [
-                replace(each, impairment=None)
-                if each.impairment is Impairment.SLOW_APPENDS
-                else each
-                for each in states
+                replace(state, impairment=None)
+                if state.impairment is Impairment.SLOW_APPENDS
+                else state
+                for state in states
             ]
         successor_ids = list_successors(states, self._own_id)
         voter_count = sum(state.member.is_voter for state in states)
@@ -294,4 +296,6 @@ class LeadershipTransfer:
             return []
         host = self._endpoint.local.host  # Its other peers probably share the fault.
         unfit_ids = {s.member.id for s in states if s.avoids_leading or s.member.peer.host == host}
-        return [each for each in successor_ids if each not in unfit_ids] or successor_ids
+        return [
+            successor_id for successor_id in successor_ids if successor_id not in unfit_ids
+        ] or successor_ids

@@ -114,7 +114,11 @@ class Campaign:
             return {}
         names = {member.peer.name for member in self._local.log.configuration.get_slots()}
         latest_ids = {vote.peer.name: member_id for member_id, vote in self.votes.items()}
-        return {each: self.votes[each] for name, each in latest_ids.items() if name in names}
+        return {
+            member_id: self.votes[member_id]
+            for name, member_id in latest_ids.items()
+            if name in names
+        }
 
     def _has_quorum(self) -> bool:
         """Only a voter leads after an ordinary election."""

@@ -55,25 +55,25 @@ class GroupClocks:
     def get_voter_time(self, now: float) -> float:
         """Return the median of the voters' wall clocks. No lease depends on this estimate."""
         voters = self._read_clocks(self._tracker.voters, now)
-        return now + statistics.median_high(each.clock.wall_offset for each in voters)
+        return now + statistics.median_high(voter.clock.wall_offset for voter in voters)
 
     def _label_clocks(self, members: Sequence[Progress]) -> list[tuple[str, MemberClock]]:
         """Return each clock with the institution that it counts for."""
-        voters = [each.member.peer for each in self._tracker.electors or self._tracker.voters]
+        voters = [voter.member.peer for voter in self._tracker.electors or self._tracker.voters]
         if len({peer.host for peer in voters}) < min(len(voters), VOTER_COUNT):
             # Such voters turn leases off, and a majority of them may lack the hosts to end them.
-            return [(each.member.peer.institution, each.clock) for each in members]
-        names = rules.map_hosts_to_institutions(voters + [each.member.peer for each in members])
-        return [(names[each.member.peer.host], each.clock) for each in members]
+            return [(member.member.peer.institution, member.clock) for member in members]
+        names = rules.map_hosts_to_institutions(voters + [member.member.peer for member in members])
+        return [(names[member.member.peer.host], member.clock) for member in members]
 
     def _read_clocks(self, members: Iterable[Progress], now: float) -> list[Progress]:
         """Return the leader, with a new reading, and those `members` that have a recent one."""
         tracker = self._tracker
         tracker.own.clock.record_wall_time(self._local.get_wall_time(), now)
         return [tracker.own] + [
-            each
-            for each in members
-            if each is not tracker.own
-            and each.clock.wall_time > -math.inf
-            and tracker.is_reachable(each, now)
+            member
+            for member in members
+            if member is not tracker.own
+            and member.clock.wall_time > -math.inf
+            and tracker.is_reachable(member, now)
         ]

@@ -61,7 +61,9 @@ class HealthEvaluator:
 
     def get_own_delay(self) -> float:
         """Return the delay that most round trips have gained, which points to the leader."""
-        delays = [each.monitor.get_added_delay() for each in self._tracker.followers.values()]
+        delays = [
+            follower.monitor.get_added_delay() for follower in self._tracker.followers.values()
+        ]
         return statistics.median_low(delays) if delays else 0.0
 
     def update_impairments(self, now: float) -> None:
@@ -75,10 +77,14 @@ class HealthEvaluator:
             self._monitor_sync(progress, now)
             faults[progress] = self._find_fault(progress, now)
         reachable = [progress for progress in members if tracker.is_reachable(progress, now)]
-        is_minority = 2 * sum(faults[each] is not None for each in reachable) < len(reachable)
+        is_minority = 2 * sum(faults[progress] is not None for progress in reachable) < len(
+            reachable
+        )
         # Probe peers have confirmed a link fault, which can also make all other members seem late.
-        hosts = {each.member.peer.host for each in reachable}
-        faulty_hosts = {each.member.peer.host for each in reachable if each.monitor.link_fault}
+        hosts = {progress.member.peer.host for progress in reachable}
+        faulty_hosts = {
+            progress.member.peer.host for progress in reachable if progress.monitor.link_fault
+        }
         for progress in members:
             impairment = faults[progress] if is_minority else None
             if 2 * len(faulty_hosts) < len(hosts) or len(faulty_hosts) == 1 < len(hosts):
@@ -92,7 +98,9 @@ class HealthEvaluator:
     def _update_allowances(self) -> None:
         own, followers = self._tracker.own, self._tracker.followers.values()
         distances = {follower: self._get_distance(follower) for follower in followers}
-        voter_distances = [0.0 if each is own else distances[each] for each in self._tracker.voters]
+        voter_distances = [
+            0.0 if voter is own else distances[voter] for voter in self._tracker.voters
+        ]
         majority_distance = statistics.median_high(voter_distances or [0.0])
         self._allowances = {
             follower: max(0.0, distance - majority_distance)

@@ -49,7 +49,9 @@ class HeartbeatSchedule:
             self.deadline = now + _SECOND_PART_DELAY_AFTER_APPEND
             return tracker.followers.values()
         self.deadline = now + _SECOND_PART_DELAY
-        return [each for each in tracker.followers.values() if each not in self._second_part]
+        return [
+            follower for follower in tracker.followers.values() if follower not in self._second_part
+        ]
 
     def take_second_part(self) -> Sequence[Progress]:
         self.deadline = self.interval_end

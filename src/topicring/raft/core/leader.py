@@ -161,7 +161,9 @@ class Leader:
     def resign(self, successor_ids: Iterable[MemberId]) -> None:
         """Step down although entries are uncommitted. The longest log is the likeliest to win."""
         followers = self.tracker.followers
-        successor_id = max(successor_ids, key=lambda each: followers[each].appended_index)
+        successor_id = max(
+            successor_ids, key=lambda successor_id: followers[successor_id].appended_index
+        )
         self._local.send_message(successor_id, TimeoutNow(self._local.term))
         self.must_step_down = True
 
@@ -440,7 +442,7 @@ class Leader:
             self.grants.expire_deadlines(now)
             index = rules.limit_commit_by_leases(majority_index, followers, now)
         if index < majority_index:
-            leases = [each.lease for each in followers if each.appended_index == index]
+            leases = [follower.lease for follower in followers if follower.appended_index == index]
             expiry = max(lease.expiry for lease in leases)
             self._commit_deadline = expiry if now < expiry else math.inf
             if any(lease.deadline > -math.inf for lease in leases):

@@ -24,7 +24,9 @@ def validate_change(current: Configuration, members: Sequence[Member], leader_id
             f"{sorted(old_ids ^ new_ids)}"
         )
     names = [member.peer.name for member in members if member.is_voter]
-    if any(each.id in new_ids - old_ids and names.count(each.peer.name) > 1 for each in members):
+    if any(
+        member.id in new_ids - old_ids and names.count(member.peer.name) > 1 for member in members
+    ):
         raise ValueError(f"members must give a peer one slot, but the voters are {names}")
     if leader_id not in new_ids:
         raise ValueError(f"members must keep the leader {leader_id} as a voter")
@@ -51,6 +53,8 @@ def _build_configuration(
     current: Configuration, members: Sequence[Member], old_voter_ids: tuple[MemberId, ...]
 ) -> Configuration:
     slot_ids = {member.id for member in members if member.is_voter}.union(old_voter_ids)
-    vacant_ids = tuple(each for each in current.settings.vacant_ids if each in slot_ids)
+    vacant_ids = tuple(
+        member_id for member_id in current.settings.vacant_ids if member_id in slot_ids
+    )
     settings = replace(current.settings, old_voter_ids=old_voter_ids, vacant_ids=vacant_ids)
     return replace(current, members=tuple(members), settings=settings)

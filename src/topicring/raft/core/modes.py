@@ -23,5 +23,7 @@ def set_best_mode(configuration: Configuration) -> Configuration:
         # Release 0.4 chose three clocks also for voters that share a host.
         is_valid = is_mode_valid(configuration)
         return configuration if is_valid else set_mode(configuration, LeaseMode.QUORUM)
-    mode = next(each for each in _MODES_BY_COST if rules.can_use_mode(configuration, each))
+    mode = next(
+        lease_mode for lease_mode in _MODES_BY_COST if rules.can_use_mode(configuration, lease_mode)
+    )
     return set_mode(configuration, mode)

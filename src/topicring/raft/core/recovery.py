@@ -86,7 +86,7 @@ def _assign_slots(current: Configuration, electors: Mapping[MemberId, Vote]) -> 
             if is_vacant and elector_id is not None and elector_id not in new_ids:
                 new_ids[slot_ids.index(member.id)] = elector_id
         voter_sets.append(tuple(new_ids))
-    slot_ids_after = {each for voter_ids in voter_sets for each in voter_ids}
+    slot_ids_after = {voter_id for voter_ids in voter_sets for voter_id in voter_ids}
     predecessors = {member.peer.name: member for member in current.get_slots()}
     members = [
         replace(member, is_voter=member.id in voter_sets[0])
@@ -107,7 +107,9 @@ def _assign_slots(current: Configuration, electors: Mapping[MemberId, Vote]) -> 
         current.settings,
         old_voter_ids=voter_sets[1] if current.is_joint else (),
         vacant_ids=tuple(
-            each for each in vacant_ids if each in slot_ids_after and each not in electors
+            member_id
+            for member_id in vacant_ids
+            if member_id in slot_ids_after and member_id not in electors
         ),
     )
     return replace(current, members=tuple(members), settings=settings)

@@ -50,7 +50,7 @@ def has_quorum(configuration: Configuration, member_ids: Container[MemberId]) ->
     """A quorum has a majority of the slots of each voter set."""
     vacant_ids = configuration.settings.vacant_ids
     return all(
-        2 * sum(each in member_ids and each not in vacant_ids for each in voter_ids)
+        2 * sum(voter_id in member_ids and voter_id not in vacant_ids for voter_id in voter_ids)
         > len(voter_ids)
         for voter_ids in configuration.get_voter_sets()
     )
@@ -74,7 +74,7 @@ def _count_peers(slots: Iterable[Member], slot_ids: Container[MemberId]) -> int:
 def get_old_voter_ids(current: Configuration, members: Iterable[Member]) -> tuple[MemberId, ...]:
     """Any change of the voters first needs majorities of both the old and the new set."""
     old_ids = current.get_voter_sets()[0]
-    return () if set(old_ids) == {each.id for each in members if each.is_voter} else old_ids
+    return () if set(old_ids) == {member.id for member in members if member.is_voter} else old_ids
 
 
 # Elections
@@ -286,7 +286,9 @@ def get_recovered_index(electors: Iterable[Progress]) -> int:
 
 def find_fork_index(own: Lineage, other: Lineage) -> int | None:
     """Return the first index that both logs reach, and at which only one has some recovery."""
-    own_keys, other_keys = ({(each.index, each.id) for each in x.recoveries} for x in (own, other))
+    own_keys, other_keys = (
+        {(recovery.index, recovery.id) for recovery in x.recoveries} for x in (own, other)
+    )
     index = min((index for index, _ in own_keys ^ other_keys), default=None)
     return index if index is not None and index <= min(own.last_index, other.last_index) else None
 
@@ -311,9 +313,11 @@ def is_later_election(own: Lineage, other: Lineage, index: int) -> bool:
     if other_recovery is None or other_recovery.acknowledged_index >= index:
         return True
     # A peer has one id at a time on one host, so the election under its present id was the later.
-    peers = {(each.name, each.host) for each in recovery.electors if each.id == own.member_id}
+    peers = {
+        (elector.name, elector.host) for elector in recovery.electors if elector.id == own.member_id
+    }
     return recovery.id == other.stale_id or any(
-        (each.name, each.host) in peers for each in other_recovery.electors
+        (elector.name, elector.host) in peers for elector in other_recovery.electors
     )
 
 
@@ -432,7 +436,9 @@ def is_grant_usable(grant_index: int, match_index: int) -> bool:
 
 def has_committed_entries(log: EntryLog, positions: Mapping[MemberId, tuple[int, int]]) -> bool:
     """A log that could win an election holds every entry committed before `positions` were read."""
-    member_ids = {each for each, position in positions.items() if position <= log.last_position}
+    member_ids = {
+        group_id for group_id, position in positions.items() if position <= log.last_position
+    }
     return has_quorum(log.configuration, member_ids)
 
 
@@ -454,20 +460,24 @@ def can_use_mode(configuration: Configuration, mode: LeaseMode) -> bool:
         return len(clocks) == 1 and all(boot_id for _, boot_id in clocks)
     peers = {member.id: member.peer for member in configuration.members}
     return mode is LeaseMode.QUORUM or all(
-        len({peers[each].institution for each in voter_ids}) >= VOTER_COUNT
-        and len({peers[each].host for each in voter_ids}) >= VOTER_COUNT
+        len({peers[voter_id].institution for voter_id in voter_ids}) >= VOTER_COUNT
+        and len({peers[voter_id].host for voter_id in voter_ids}) >= VOTER_COUNT
         for voter_ids in configuration.get_voter_sets()
     )
 
 
 def get_granted_mode(log: EntryLog) -> LeaseMode:
     """Leases exist only from the commit of their mode until the append of the quorum mode."""
-    return min(each.settings.lease_mode for each in log.get_active_configurations())
+    return min(
+        configuration.settings.lease_mode for configuration in log.get_active_configurations()
+    )
 
 
 def get_awaited_mode(log: EntryLog) -> LeaseMode:
     """Commits wait for leases until the quorum mode has committed."""
-    return max(each.settings.lease_mode for each in log.get_active_configurations())
+    return max(
+        configuration.settings.lease_mode for configuration in log.get_active_configurations()
+    )
 
 
 # Deadlines. A reading is an institution and a value of one of its clocks.
@@ -533,8 +543,8 @@ def get_highest_deadline(members: Iterable[Progress]) -> float:
     """Appends carry the deadlines of all leases, granted or requested, to future voters."""
     return max(
         holder.deadline
-        for each in members
-        for holder in (each.lease, each.confirmed_request, *each.pending_requests)
+        for member in members
+        for holder in (member.lease, member.confirmed_request, *member.pending_requests)
         if holder is not None
     )
 

@@ -48,10 +48,10 @@ class GroupTracker:
         for member_id, progress in tracked.items():
             progress.can_hold_lease = member_id in holder_ids
         removed = [item for item in self.followers.values() if item.member.id not in tracked]
-        voters = {each: tracked[each] for each in log.configuration.get_voter_ids()}
+        voters = {voter_id: tracked[voter_id] for voter_id in log.configuration.get_voter_ids()}
         self.voters = list(voters.values())
         self._voter_sets = [
-            ([voters[each] for each in slot_ids if each in voters], len(slot_ids))
+            ([voters[slot_id] for slot_id in slot_ids if slot_id in voters], len(slot_ids))
             for slot_ids in log.configuration.get_voter_sets()
         ]
         tracked.pop(self._local.id, None)

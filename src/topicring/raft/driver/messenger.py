@@ -93,8 +93,8 @@ class Messenger:
     def _admits_version(self, member_id: MemberId, peer: PeerInfo) -> bool:
         """A member whose upgrade or removal is uncommitted may still become the leader."""
         return self._log.configuration.admits_version(peer) or any(
-            each.admits_version(peer) and each.get_member(member_id)
-            for each in self._log.get_active_configurations()
+            configuration.admits_version(peer) and configuration.get_member(member_id)
+            for configuration in self._log.get_active_configurations()
         )
 
     def _is_still_downgraded(self, member_id: MemberId, name: str) -> bool:

@@ -129,7 +129,7 @@ class VoterPoller:
             self._advance_poll(poll)
 
     def _get_other_voter_ids(self) -> list[MemberId]:
-        return [each for each in self._local.get_voter_ids() if each != self._local.id]
+        return [voter_id for voter_id in self._local.get_voter_ids() if voter_id != self._local.id]
 
     def _ask_voters(self, poll: _Poll, voter_ids: Iterable[MemberId], timeout: float) -> None:
         messenger = self._messenger
@@ -189,11 +189,11 @@ class VoterPoller:
     def _rank_voters(self, poll: _Poll) -> None:
         poll.is_ranking = False
         now, voter_ids = self._runtime.get_time(), self._get_other_voter_ids()
-        other_ids = [each for each in voter_ids if each not in poll.positions]
+        other_ids = [voter_id for voter_id in voter_ids if voter_id not in poll.positions]
         hedge_delay = HEDGE_FACTOR * (now - poll.started_at) + HEDGE_MARGIN
         self._ranking = _Ranking(
             self._local.log.configuration,
-            [each for each in voter_ids if each in poll.positions],
+            [voter_id for voter_id in voter_ids if voter_id in poll.positions],
             other_ids,
             hedge_delay if other_ids else POLL_TIMEOUT,
             now + RANKING_LIFETIME,

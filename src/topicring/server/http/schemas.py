@@ -61,7 +61,9 @@ def build_schemas(body_types: Iterable[type], manifest: Manifest) -> dict[str, S
 
 
 def _refine_field(schema: Schema, rules: Schema) -> None:
-    value_schema = next(each for each in schema.get("anyOf", [schema]) if each != {"type": "null"})
+    value_schema = next(
+        variant for variant in schema.get("anyOf", [schema]) if variant != {"type": "null"}
+    )
     value_schema.update(rules)
     if "prefixItems" in value_schema:  # The only tuple has items of one type.
         value_schema["items"] = value_schema.pop("prefixItems")[0]

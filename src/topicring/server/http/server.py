@@ -89,7 +89,9 @@ class HttpServer:
         ]
         self._router = Router(self._operations)
         self._pacers = {
-            each.name: OperationPacer() for each in self._operations if not each.estimate_demand
+            operation.name: OperationPacer()
+            for operation in self._operations
+            if not operation.estimate_demand
         }
         self._clients = ClientResolver(trusted_proxies)
         self._tasks = TaskSet(is_critical=False)

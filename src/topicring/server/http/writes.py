@@ -244,7 +244,7 @@ class WriteHandlers:
         results = await self._coordinator.register(
             batch, _build_scoped_id(call), call.get_timeout(), call.is_abandoned, call.full_timeout
         )
-        errors = (each for each in results if isinstance(each, TopicringError))
+        errors = (result for result in results if isinstance(result, TopicringError))
         if refund_rows and (count := sum(not isinstance(e, OutcomeUnknownError) for e in errors)):
             refund_rows(count)
         return results

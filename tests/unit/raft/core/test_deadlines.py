@@ -299,7 +299,9 @@ def test_copy_on_another_host_does_not_time_the_leases_of_one_host():
 @pytest.mark.parametrize("change", [{"host": "other"}, {"boot_id": "other"}, {"boot_id": ""}])
 def test_one_host_mode_needs_one_known_boot_and_one_host_name(change):
     configuration = Group(3)[1].images[0].base.configuration
-    members = [replace(each, peer=replace(each.peer, **change)) for each in configuration.members]
+    members = [
+        replace(member, peer=replace(member.peer, **change)) for member in configuration.members
+    ]
     if change != {"boot_id": ""}:
         members[1:] = configuration.members[1:]
     assert not rules.can_use_mode(replace(configuration, members=members), LeaseMode.ONE_HOST)
@@ -319,7 +321,7 @@ def test_members_of_several_institutions_on_one_host_count_as_one_clock():
 def test_stored_lease_mode_of_voters_that_share_hosts_ends(monkeypatch, host_count):
     with monkeypatch.context() as previous_release:
         previous_release.setattr(rules, "can_use_mode", lambda _, mode: mode != LeaseMode.ONE_HOST)
-        group = Group(5, 1, get_host=lambda each: f"host{each % host_count}")
+        group = Group(5, 1, get_host=lambda peer_index: f"host{peer_index % host_count}")
     for member_id in range(1, 6):
         group[member_id].start()
     assert get_mode(group[1]) is LeaseMode.THREE_CLOCK

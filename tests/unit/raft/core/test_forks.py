@@ -175,7 +175,9 @@ def test_old_disks_of_rebooted_founders_form_no_second_group():
     for member_id, image in images.items():
         group[member_id].trusts_disk = False
         group[member_id].restart_with_image(image)
-    is_forked = group.run_for(30, lambda: any(group[each].is_leader for each in FOUNDER_IDS))
+    is_forked = group.run_for(
+        30, lambda: any(group[member_id].is_leader for member_id in FOUNDER_IDS)
+    )
     assert not is_forked
 
 

@@ -212,7 +212,9 @@ def test_slow_disks_cost_no_other_lease_and_a_minority_of_them_no_write():
     assert group.commit_write() < 0.01
     group[3].sync_delay = 30.0
     index = group[1].propose()
-    assert not group.run_for(20, lambda: not all(group[each].has_lease for each in (3, 4, 5)))
+    assert not group.run_for(
+        20, lambda: not all(group[member_id].has_lease for member_id in (3, 4, 5))
+    )
     assert group[1].log.commit_index < index
 
 

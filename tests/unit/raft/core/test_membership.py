@@ -78,7 +78,7 @@ def test_change_is_refused_until_the_previous_one_and_the_term_have_committed():
 )
 def test_unsafe_change_is_refused(voter_ids, message):
     with pytest.raises(ValueError, match=message):
-        Group().start()[1].change_members(create_member(each, True) for each in voter_ids)
+        Group().start()[1].change_members(create_member(voter_id, True) for voter_id in voter_ids)
 
 
 def test_peer_gets_no_second_slot():

@@ -214,7 +214,7 @@ def test_trusted_voters_that_all_return_get_their_slots_in_one_election():
     group[3].sync_delay = 0.2
     reboot_members(group, 1, 2, 3)
     group.run_until(lambda: group.leader)
-    assert set(group.leader.local.get_voter_ids()) == {each.member_id for each in group.running}
+    assert set(group.leader.local.get_voter_ids()) == {node.member_id for node in group.running}
 
 
 @pytest.mark.parametrize("origin", [IdOrigin.STALL, IdOrigin.UPGRADE])
@@ -270,7 +270,7 @@ def test_power_cut_in_a_joint_configuration():
     reboot_members(group, *group.servers)
     group.run_until_repaired()
     voter_ids = group.leader.local.get_voter_ids()
-    assert sorted(group.find_server(each).id for each in voter_ids) == [1, 2, 3, 4, 6]
+    assert sorted(group.find_server(voter_id).id for voter_id in voter_ids) == [1, 2, 3, 4, 6]
 
 
 def test_recovery_needs_the_peer_with_the_last_intact_copy():
@@ -354,7 +354,9 @@ def test_group_outlives_a_fork_from_the_old_disks_of_its_founders():
     images = write_without(group)
     for promoted_id in (4, 5):
         members = group[1].log.configuration.members
-        group[1].change_members(replace(each, is_voter=each.id <= promoted_id) for each in members)
+        group[1].change_members(
+            replace(member, is_voter=member.id <= promoted_id) for member in members
+        )
         group.run_for(1)
     group.commit_write(b"newest")
     group.run_for(1)

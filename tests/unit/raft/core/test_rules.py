@@ -69,7 +69,7 @@ MUTATIONS = {
         recovery.test_recovery_entry_vacates_the_slots_of_ids_that_did_not_vote,
     ),
     "get_recovered_index": (
-        lambda electors: sorted(each.synced_index for each in electors)[len(electors) // 2],
+        lambda electors: sorted(elector.synced_index for elector in electors)[len(electors) // 2],
         recovery.test_recovery_entry_waits_for_every_elector,
     ),
     "find_fork_index": (

@@ -31,7 +31,7 @@ def test_learner_does_not_defer_a_large_entry():
 def test_promoted_learner_syncs_at_once():
     group = Group(5, 1).start()
     group.commit_write()
-    index = group[1].change_members(create_member(each, True) for each in (1, 2, 3, 4, 6))
+    index = group[1].change_members(create_member(member_id, True) for member_id in (1, 2, 3, 4, 6))
     group.run_until(lambda: group[6].log.synced_index >= index, timeout=0.01)
 
 

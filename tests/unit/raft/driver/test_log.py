@@ -15,7 +15,7 @@ from topicring.storage.errors import DiskFailedError
 async def test_concurrent_proposals_share_writes_and_get_their_own_results(cluster):
     await cluster.found_group()
     append = cluster[2].disk.append = mock.Mock(wraps=cluster[2].disk.append)
-    results = await asyncio.gather(*(cluster[1].propose(b"%d" % each) for each in range(1000)))
+    results = await asyncio.gather(*(cluster[1].propose(b"%d" % number) for number in range(1000)))
     assert results == list(range(2, 1002))
     await cluster.wait_until_converged()
     assert append.call_count <= 2
@@ -160,7 +160,7 @@ async def test_follower_applies_a_routine_write_once_a_reader_asks(cluster):
 async def test_close_writes_deferred_entries_but_no_watermark(cluster):
     await write_routine_stream(cluster)
     last_index = cluster[1].log.last_index
-    server = min(cluster.servers, key=lambda each: len(each.drive.image.replica.entries))
+    server = min(cluster.servers, key=lambda server: len(server.drive.image.replica.entries))
     assert server.drive.image.replica.entries[-1].index < last_index
     watermark = server.disk.read_watermark()
     await server.process.run(server.log.close())
