@@ -17,7 +17,7 @@ from collections import defaultdict
 import numpy as np
 
 from topicring.curve.interval import KEY_SPACE
-from topicring.index.table import warm_up_kernels
+from topicring.index.compilation import warm_up_kernels
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest

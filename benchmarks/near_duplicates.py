@@ -23,7 +23,7 @@ CLUSTER_WIDTH = 2e-7
 def build_table(vectors):
     batch = build_batch(MANIFEST, "publisher", vectors, list(map(str, range(len(vectors)))))
     encoded = batch.take(sort_unique_keys(batch.keys)[0]).encode()
-    return DescriptorTable.from_chunks(MANIFEST, [encoded])
+    return DescriptorTable.from_batches(MANIFEST, [encoded])
 
 
 def measure_searches(label, table, queries):

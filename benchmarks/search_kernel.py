@@ -28,7 +28,9 @@ from topicring.bench.workload import (
 from topicring.curve.geometry import Geometry
 from topicring.curve.grid import Grid
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
-from topicring.index.table import DescriptorTable, warm_up_kernels
+from topicring.index.compilation import warm_up_kernels
+from topicring.index.merge_policy import BULK_POLICY, IDLE_POLICY
+from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
@@ -60,7 +62,7 @@ def build_table(manifest, vectors):
 
 
 def compact_table(table, is_idle):
-    while compaction := table.plan_compaction(is_idle):
+    while compaction := table.plan_compaction(IDLE_POLICY if is_idle else BULK_POLICY):
         compaction.run()
         table.finish_compaction(compaction)
 
@@ -169,16 +171,16 @@ def time_operations(range_rows):
     freed_bytes = resident_bytes - psutil.Process().memory_info().rss
     click.echo(f"resident memory: {freed_bytes / range_rows:.0f} bytes a row")
 
-    segments = list(table.capture_chunks())
+    segments = list(table.capture().export_batches())
     for name, *call in (
         ("compute_checksum", table.compute_checksum, KEY_SPACE),
         ("count_outside_bounds", table.count_outside_bounds, KEY_SPACE),
         ("get_key_at_rank", table.get_key_at_rank, KEY_SPACE, range_rows // 2),
         ("scan of 10,000 rows", table.scan, KEY_SPACE, 10_000),
         ("scan for one source", table.scan, KEY_SPACE, 10, None, format_source(7)),
-        ("capture_chunks", table.capture_chunks),
-        ("export of a capture", list, table.capture_chunks()),
-        ("from_chunks", DescriptorTable.from_chunks, manifest, segments),
+        ("capture", table.capture),
+        ("export of a capture", list, table.capture().export_batches()),
+        ("from_batches", DescriptorTable.from_batches, manifest, segments),
     ):
         click.echo(f"{name}: {time_call(*call) / 1e3:.2f} ms")
     time_single_writes(manifest, table)

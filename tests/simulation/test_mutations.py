@@ -18,7 +18,8 @@ from topicring.protocol.steps import SourcePhase
 from topicring.raft.core import rules
 from topicring.raft.core.progress import LeaseBound
 from topicring.raft.driver.watermark import build_watermark
-from topicring.replica.reads.freshness import find_readable_interval, scan_table
+from topicring.replica.reads.freshness import find_readable_interval
+from topicring.replica.reads.scans import scan_table
 from topicring.replica.state.range_state import RangeState
 
 STALE_READ = "has stale or unwritten value"

@@ -8,11 +8,10 @@ import pytest
 from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys
 from tests.support.simulation.script import run_script
 from topicring.curve.interval import KEY_SPACE
-from topicring.index.table import HITS_DECODER
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.query import Query
 from topicring.protocol.commands import Eviction, FloorCorrection, StrictEviction
-from topicring.protocol.replica_messages import SELECT, SelectRequest
+from topicring.protocol.replica_messages import HITS_DECODER, SELECT, SelectRequest
 from topicring.recovery.service import _confirm_leadership
 
 

@@ -6,6 +6,7 @@ import numpy as np
 
 from tests.support.batches import get_payload
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, KEY_SPACE_START, Interval
+from topicring.index.merge_policy import IDLE_POLICY
 from topicring.model.batch import build_batch
 from topicring.model.keys import decode_keys, sort_unique_keys
 from topicring.oracle.distances import compute_squared_distances, convert_to_distances
@@ -102,7 +103,7 @@ def choose_interval(rng, keys):
     return Interval(sorted(boundaries)[start], sorted(boundaries)[end])
 
 
-def compact_table(table, is_idle=True):
-    while compaction := table.plan_compaction(is_idle):
-        compaction.run()
+def compact_table(table, policy=IDLE_POLICY, store=None):
+    while compaction := table.plan_compaction(policy):
+        compaction.run(store)
         table.finish_compaction(compaction)

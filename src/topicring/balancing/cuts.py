@@ -2,21 +2,30 @@
 
 from collections.abc import Callable, Iterable
 from dataclasses import replace
+from typing import Protocol
 
 import numpy as np
 
 from topicring.balancing.balancer import Cut
 from topicring.curve.interval import KEY_BYTES, Interval, decode_boundary, find_shortest_boundary
-from topicring.index.segment import count_fixed_bytes
-from topicring.index.table import DescriptorTable
 
 # With fewer keys than this, their quantiles say little about where later keys will fall.
 MIN_KEY_COUNT = 16
 _SIZE_SAMPLE_COUNT = 1024
 
 
+class RowDistribution(Protocol):
+    """What a cut needs of a replica's table."""
+
+    def count_rows(self, interval: Interval) -> int: ...
+
+    def get_key_at_rank(self, interval: Interval, rank: int) -> bytes: ...
+
+    def sample_row_bytes(self, interval: Interval, count: int) -> list[int]: ...
+
+
 def find_edge(
-    cut: Cut, interval: Interval, table: DescriptorTable, written_keys: Iterable[bytes]
+    cut: Cut, interval: Interval, table: RowDistribution, written_keys: Iterable[bytes]
 ) -> Interval | None:
     """Return the edge of `interval` that `cut` describes, or None if it is too narrow to cut."""
     if cut.boundary is not None:
@@ -44,7 +53,7 @@ def find_edge(
 
 
 def _find_fixed_edge(
-    cut: Cut, boundary: bytes, interval: Interval, table: DescriptorTable
+    cut: Cut, boundary: bytes, interval: Interval, table: RowDistribution
 ) -> Interval | None:
     if not interval.start < boundary < interval.end:
         return None
@@ -63,10 +72,9 @@ def _build_edge(cut: Cut, interval: Interval, boundary: bytes) -> Interval:
     return Interval(boundary, interval.end)
 
 
-def _convert_to_row_shares(cut: Cut, interval: Interval, table: DescriptorTable) -> Cut:
+def _convert_to_row_shares(cut: Cut, interval: Interval, table: RowDistribution) -> Cut:
     """The balancer's shares are of bytes, and the rows at an edge may be larger than the rest."""
-    sample = table.sample_rows(interval, _SIZE_SAMPLE_COUNT)
-    sizes = np.diff(sample.offsets.astype(np.int64)) + count_fixed_bytes(sample.dimensions)
+    sizes = np.array(table.sample_row_bytes(interval, _SIZE_SAMPLE_COUNT))
     totals = np.cumulative_sum(sizes if cut.side == "low" else sizes[::-1], include_initial=True)
     low, high = np.interp(
         [cut.min_fraction, cut.max_fraction], totals / totals[-1], np.linspace(0, 1, len(totals))

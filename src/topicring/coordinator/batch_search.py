@@ -16,12 +16,16 @@ from topicring.coordinator.filtered_search import FilteredSearchPlan, SlotClaim
 from topicring.coordinator.search import QueryAnswer, find_busy_intervals
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
-from topicring.index.table import HITS_DECODER
 from topicring.model.errors import TooLargeError, TopicringError
 from topicring.model.filters import Filter
 from topicring.model.query import ClientQuery, Query
 from topicring.model.ring import RangeRecord
-from topicring.protocol.replica_messages import SELECT_OR_SKIP, ClientSelectRequest, SelectReply
+from topicring.protocol.replica_messages import (
+    HITS_DECODER,
+    SELECT_OR_SKIP,
+    ClientSelectRequest,
+    SelectReply,
+)
 from topicring.runtime.tasks import Signal, TaskSet
 
 # Bounds the memory of a batch whose descriptors are very large.

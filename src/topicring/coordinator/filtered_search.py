@@ -13,12 +13,12 @@ from topicring.coordinator.fair_queue import Flow
 from topicring.coordinator.fanout import Fanout
 from topicring.coordinator.search import SearchPlan
 from topicring.curve.interval import Interval
-from topicring.index.table import HITS_DECODER
 from topicring.model.errors import InvalidRequestError, OverloadedError
 from topicring.model.query import ClientQuery
 from topicring.model.ring import RangeRecord, get_live_members
 from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.replica_messages import (
+    HITS_DECODER,
     SELECT_OR_SKIP,
     ClientSelectRequest,
     RawHit,

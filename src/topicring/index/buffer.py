@@ -1,51 +1,76 @@
 """Upserted rows that are not in a segment yet."""
 
+import bisect
+
+import numpy as np
+
+from topicring.curve.interval import KEY_BYTES
+from topicring.index.rows import OUTCOME_DELETED, OUTCOME_FORBIDDEN
 from topicring.model.batch import DescriptorBatch
+from topicring.model.keys import split_keys, view_key_strings
 
 # Every search reads the vectors of up to this many rows.
-MAX_SINGLE_ROWS = 128
-# A bulk load arrives in small batches. A segment of this size takes about 1 ms to build.
-MAX_BATCH_BYTES = 240 << 10
-# While nobody searches, as in a first load or a replay, larger segments save one or two merges.
-MAX_UNSEARCHED_BATCH_BYTES = 2 << 20
+MAX_SEARCHED_ROWS = 256
+# While nobody searches, as in a first load or a replay, larger segments save two merges.
+MAX_UNSEARCHED_BYTES = 2 << 20
 
 
 class WriteBuffer:
-    """Single rows by key, and the batches that were upserted after them.
+    """The upserted batches, and which of their rows are live. No segment has one of those keys."""
 
-    No segment has a live row with the key of a single row. Batches may repeat any key.
-    """
-
-    __slots__ = ("_batch_bytes", "batches", "is_full", "rows", "vector_data")
+    __slots__ = ("_batches", "_first_rows", "byte_count", "live_rows", "row_count", "vector_data")
 
     def __init__(self) -> None:
-        self.rows: dict[bytes, DescriptorBatch] = {}
-        self.vector_data = b""  # Of `rows`, in any order.
-        self.batches: list[DescriptorBatch] = []
-        self.is_full = False
-        self._batch_bytes = 0
+        self.live_rows: dict[bytes, int] = {}  # By key, the index among all rows.
+        self.row_count = 0  # Like the next two, it includes replaced and deleted rows.
+        self.byte_count = 0
+        self.vector_data = b""  # Only while there are at most MAX_SEARCHED_ROWS.
+        self._batches: list[DescriptorBatch] = []
+        self._first_rows: list[int] = []
 
-    def add_row(self, row: DescriptorBatch) -> None:
-        if row.key_data in self.rows:
-            self.remove_row(row.key_data)
-        self.rows[row.key_data] = row
-        self.vector_data += row.vector_data
-        self.is_full = len(self.rows) >= MAX_SINGLE_ROWS
+    def is_full(self, is_searched: bool) -> bool:
+        return (
+            self.byte_count >= MAX_UNSEARCHED_BYTES
+            or (self.row_count if is_searched else len(self._batches)) >= MAX_SEARCHED_ROWS
+        )
 
-    def remove_row(self, key: bytes) -> None:
-        vector, data = self.rows.pop(key).vector_data, self.vector_data
-        offset = data.index(vector)
-        while offset % len(vector):  # This match spans two vectors.
-            offset = data.index(vector, offset + 1)
-        self.vector_data = data[:offset] + data[offset + len(vector) :]
+    def add_batch(self, batch: DescriptorBatch) -> None:
+        keys, first_row = batch.key_data, self.row_count
+        self._batches.append(batch)
+        self._first_rows.append(first_row)
+        self.row_count += len(keys) // KEY_BYTES
+        self.byte_count += batch.byte_count
+        if len(keys) == KEY_BYTES:
+            self.live_rows[keys] = first_row
+        else:
+            self.live_rows.update(
+                zip(split_keys(keys), range(first_row, self.row_count), strict=True)
+            )
+        if self.row_count <= MAX_SEARCHED_ROWS:
+            self.vector_data += batch.vector_data
 
-    def add_batch(self, batch: DescriptorBatch, unsearched_bytes: int) -> None:
-        """`unsearched_bytes` is the size of the batches since the last search."""
-        self.batches.append(batch)
-        self._batch_bytes += batch.byte_count
-        limit = min(max(unsearched_bytes // 2, MAX_BATCH_BYTES), MAX_UNSEARCHED_BATCH_BYTES)
-        self.is_full = self._batch_bytes >= limit
+    def find_row(self, key: bytes) -> tuple[DescriptorBatch, int]:
+        """Return the batch and the row of the live `key`."""
+        row = self.live_rows[key]
+        index = bisect.bisect_right(self._first_rows, row) - 1
+        return self._batches[index], row - self._first_rows[index]
 
-    def list_contents(self) -> list[DescriptorBatch]:
-        """Return the rows and batches, oldest first."""
-        return [*self.rows.values(), *self.batches]
+    def delete_row(self, key: bytes, payload_prefix: bytes) -> int:
+        """Delete the live `key` if its payload starts with `payload_prefix`; return the outcome."""
+        batch, row = self.find_row(key)
+        if not batch.payloads.startswith(payload_prefix, *batch.offsets[row : row + 2].tolist()):
+            return OUTCOME_FORBIDDEN
+        del self.live_rows[key]
+        return OUTCOME_DELETED
+
+    def may_contain(self, text: bytes) -> bool:
+        """Return False if no live payload contains `text`."""
+        return any(text in batch.payloads for batch in self._batches)
+
+    def build_batch(self) -> DescriptorBatch:
+        """Return the live rows, of which there must be one, in key order."""
+        if len(self._batches) == 1 and len(self.live_rows) == self.row_count:
+            return self._batches[0]
+        batch = DescriptorBatch.concatenate(self._batches, self._batches[0].dimensions)
+        rows = np.fromiter(self.live_rows.values(), np.int64)
+        return batch.take(rows[view_key_strings(batch.keys)[rows].argsort(kind="stable")])

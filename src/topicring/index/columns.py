@@ -1,6 +1,10 @@
-"""The memory layout of a segment, as the kernels see it. A *row* is an index in key order."""
+"""The hot part of a segment: the columns that stay in memory.
 
-from typing import Any
+A *row* is an index in key order. A payload of up to MAX_INLINE_BYTES is *inline*: `records` holds
+it. A longer one is *cold*, and the hot part only locates it.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 from numba import types
@@ -10,15 +14,15 @@ from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import compile_kernel
+from topicring.index.spans import Bytes
+from topicring.model.vectors import Vectors
 
-Bytes = NDArray[np.uint8]
 Rows = NDArray[np.int64]
+KeyWords = NDArray[np.uint64]  # Shape (row count, KEY_WORDS).
 
 KEY_WORDS = KEY_BYTES // 8
-CACHE_LINE_BYTES = 64
-RECORD_HEADER_BYTES = 5
-MAX_TEMPLATE_COUNT = 256
-BLOOM_ROWS_PER_WORD = 6
+# Such a payload takes less memory than the row's other columns, and a query needs no system call.
+MAX_INLINE_BYTES = 192
 
 # The values of `Columns.states`. A row only ever changes to DELETED.
 DELETED = 0
@@ -26,22 +30,47 @@ INSIDE_BOUNDS = 1
 OUTSIDE_BOUNDS = 2
 
 
+class HotArrays(NamedTuple):
+    """The immutable columns. A segment file stores each one as it is, under its name here."""
+
+    keys: KeyWords
+    vectors: Vectors  # Without columns if the vectors are cold.
+    checksums: NDArray[np.uint32]  # Of the key and the payload, for a handoff's Seal.
+    bloom_filter: NDArray[np.uint64]  # Of the keys.
+    source_hashes: NDArray[np.uint32]
+    source_order: NDArray[np.uint32]  # The rows, ascending by (source hash, row).
+    payload_lengths: NDArray[np.uint16]
+    publisher_ids: NDArray[np.uint32]  # Indices of templates.
+    template_offsets: NDArray[np.uint32]
+    templates: Bytes  # See `index.records`.
+    locations: NDArray[np.uint32]  # An inline row's offset in `records`, or a cold row's index.
+    records: Bytes
+    cold_offsets: NDArray[np.uint32]  # Of each cold row's record in the cold part, and of the end.
+    cold_digests: NDArray[np.uint64]  # XXH3-64 of each cold row's payload.
+
+
+HOT_DTYPES = dict(
+    zip(HotArrays._fields, map(np.dtype, "u8 f4 u4 u8 u4 u4 u2 u4 u4 u1 u4 u1 u4 u8".split()))  # noqa: B905, SIM905
+)
+
+
 class Columns(structref.StructRefProxy):  # type: ignore[misc]
     """A native struct, so that a kernel call unboxes one pointer. Only kernels read its fields."""
 
     states: Bytes
     live_count: NDArray[np.int64]  # One element, shared with the interpreter like `states`.
-    keys: NDArray[np.uint64]  # The keys' bytes, viewed as words.
-    vectors: NDArray[np.float32]
-    checksums: NDArray[np.uint32]
-    # With these, a scan for one publisher or source skips most records.
-    publisher_hashes: Bytes
-    source_hashes: Bytes
+    # The rest are those of `HotArrays`.
+    keys: KeyWords
     bloom_filter: NDArray[np.uint64]
-
-    template_rows: NDArray[np.uint32]  # Plus one; zero marks an unused template index.
-    record_offsets: NDArray[np.uint32]  # One more than there are rows.
+    source_hashes: NDArray[np.uint32]
+    source_order: NDArray[np.uint32]
+    payload_lengths: NDArray[np.uint16]
+    publisher_ids: NDArray[np.uint32]
+    template_offsets: NDArray[np.uint32]
+    templates: Bytes
+    locations: NDArray[np.uint32]
     records: Bytes
+    cold_offsets: NDArray[np.uint32]
 
 
 @structref.register
@@ -55,61 +84,30 @@ COLUMNS_TYPE = _ColumnsType(
         ("states", types.uint8[::1]),
         ("live_count", types.int64[::1]),
         ("keys", types.uint64[:, ::1]),
-        ("vectors", types.float32[:, ::1]),
-        ("checksums", types.uint32[::1]),
-        ("publisher_hashes", types.uint8[::1]),
-        ("source_hashes", types.uint8[::1]),
         ("bloom_filter", types.uint64[::1]),
-        ("template_rows", types.uint32[::1]),
-        ("record_offsets", types.uint32[::1]),
+        ("source_hashes", types.uint32[::1]),
+        ("source_order", types.uint32[::1]),
+        ("payload_lengths", types.uint16[::1]),
+        ("publisher_ids", types.uint32[::1]),
+        ("template_offsets", types.uint32[::1]),
+        ("templates", types.uint8[::1]),
+        ("locations", types.uint32[::1]),
         ("records", types.uint8[::1]),
+        ("cold_offsets", types.uint32[::1]),
     ]
 )
 
 
 @compile_kernel()
-def compute_column_offsets(
-    row_count: int, dimensions: int, payload_bytes: int, structure_bytes: int
-) -> Rows:
-    """Return the offset of each column in the order of `create_columns`, then the total size."""
-    sizes = (
-        structure_bytes,
-        row_count * dimensions * 4,
-        row_count * KEY_BYTES,
-        row_count * 4,
-        -(-row_count // BLOOM_ROWS_PER_WORD) * 8,
-        min(row_count, MAX_TEMPLATE_COUNT) * 4,
-        row_count,
-        row_count,
-        (row_count + 1) * 4,
-        row_count * RECORD_HEADER_BYTES + payload_bytes,
-    )
-    offsets = np.empty(len(sizes) + 1, np.int64)
-    offsets[0] = 0
-    for index, size in enumerate(sizes):
-        offsets[index + 1] = offsets[index] + -(-size // CACHE_LINE_BYTES) * CACHE_LINE_BYTES
-    return offsets
-
-
-@compile_kernel()
-def create_columns(
-    memory: Any, offsets: Rows, dimensions: int, states: Bytes, live_count: NDArray[np.int64]
-) -> Columns:
-    """Divide `memory`, a zeroed byte array, into the columns of a non-empty segment."""
+def create_columns(arrays: HotArrays, states: Bytes, live_count: NDArray[np.int64]) -> Columns:
     columns: Columns = structref.new(COLUMNS_TYPE)
-    columns.states = states
-    columns.live_count = live_count
-    vectors = memory[offsets[1] :].view(np.float32)[: len(states) * dimensions]
-    columns.vectors = vectors.reshape(-1, dimensions)
-    keys = memory[offsets[2] :].view(np.uint64)[: len(states) * KEY_WORDS]
-    columns.keys = keys.reshape(-1, KEY_WORDS)
-    columns.checksums = memory[offsets[3] : offsets[4]].view(np.uint32)
-    columns.bloom_filter = memory[offsets[4] : offsets[5]].view(np.uint64)
-    columns.template_rows = memory[offsets[5] : offsets[6]].view(np.uint32)
-    columns.publisher_hashes = memory[offsets[6] : offsets[7]]
-    columns.source_hashes = memory[offsets[7] : offsets[8]]
-    columns.record_offsets = memory[offsets[8] : offsets[9]].view(np.uint32)
-    columns.records = memory[offsets[9] :]
+    columns.states, columns.live_count = states, live_count
+    columns.keys, columns.bloom_filter = arrays.keys, arrays.bloom_filter
+    columns.source_hashes, columns.source_order = arrays.source_hashes, arrays.source_order
+    columns.payload_lengths, columns.publisher_ids = arrays.payload_lengths, arrays.publisher_ids
+    columns.template_offsets, columns.templates = arrays.template_offsets, arrays.templates
+    columns.locations, columns.records = arrays.locations, arrays.records
+    columns.cold_offsets = arrays.cold_offsets
     return columns
 
 

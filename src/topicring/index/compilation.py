@@ -1,31 +1,79 @@
-"""Independent jobs that together put the table's slowest kernels into numba's cache.
+"""Compiles or loads every kernel of the index, so that none compiles while a peer serves.
 
-`python -m topicring.index.compilation INDEX...` runs them. A kernel that no job covers is compiled
-by `warm_up_kernels`.
+`python -m topicring.index.compilation INDEX...` runs independent JOBS, which together put the
+slowest kernels into numba's cache.
 """
 
+import math
 import sys
 
 import numpy as np
 
-from topicring.index import rows
-from topicring.index.field_index import warm_up_field_index
-from topicring.index.search.searcher import warm_up_search
+from topicring.curve.interval import KEY_BYTES, KEY_SPACE
+from topicring.index.building import build_segment
+from topicring.index.columns import MAX_INLINE_BYTES
+from topicring.index.compaction import Compaction
+from topicring.index.field_index import find_candidates, select_rows
+from topicring.index.filtered_search import append_matches
+from topicring.index.hits import NO_HITS, encode_hits
+from topicring.index.merge_policy import MergePlan
+from topicring.index.row_selection import encode_source_stub
+from topicring.index.search.searcher import warm_up_build, warm_up_search
 from topicring.index.segment import Segment, list_columns
-from topicring.index.view import warm_up_view
-
-_DIMENSIONS = 2
-
-
-def _compile_row_operations() -> None:
-    segment = Segment(1, _DIMENSIONS, 0)  # Its only row counts as deleted.
-    columns, segments = segment.columns, list_columns([segment])
-    rows.delete_rows(segments, b"", b"")
-    rows.merge_rows(columns, segments, segment.states, np.zeros(1, np.uint32))
-    segment.read_rows(rows.filter_rows(columns, (0, 1), 1, 1, b"", b""))
+from topicring.index.table import DescriptorTable
+from topicring.index.values import build_program
+from topicring.model.batch import DescriptorBatch, build_batch
+from topicring.model.descriptor import encode_metadata, encode_payload
+from topicring.model.filters import compile_filter
+from topicring.model.manifest import Manifest
 
 
-JOBS = (warm_up_view, warm_up_search, warm_up_field_index, _compile_row_operations)
+def warm_up_kernels(manifest: Manifest) -> None:
+    for job in JOBS:
+        job()
+    batch = build_batch(manifest, "publisher", np.ones((1, manifest.dimensions)), ["source"])
+    table = DescriptorTable.from_batches(manifest, [batch.take([0]).encode()])
+    table.search(batch.vector_data, 1, math.inf, KEY_SPACE)
+    table.select_keys(batch.key_data).read_stubs()
+    encode_source_stub("source")
+    table.scan(KEY_SPACE, 1)
+    table.sample_rows(KEY_SPACE, 1)
+    table.compute_checksum(KEY_SPACE)
+    table.capture().count_publishers()
+
+
+def _build_example(key_byte: int = 0) -> Segment:
+    metadata = encode_metadata({"title": "x" * MAX_INLINE_BYTES})
+    payload = encode_payload("publisher", "source", metadata)
+    offsets = np.array([0, len(payload)], np.uint32).tobytes()
+    batch = DescriptorBatch(1, bytes([key_byte]) * KEY_BYTES, bytes(4), offsets, payload)
+    return build_segment([batch], (0.0, 1.0))
+
+
+def _warm_up_hits() -> None:
+    encode_hits(list_columns([]), b"")
+    append_matches(NO_HITS, NO_HITS, 1, False, *build_program(compile_filter({"source": ""})))
+
+
+def _warm_up_merges() -> None:
+    compaction = Compaction(MergePlan([_build_example(0), _build_example(1)]))
+    compaction.sources[0].find_live_interval()
+    compaction.run()
+    compaction.move_rows()
+
+
+def _warm_up_field_indexes() -> None:
+    segment, clauses = _build_example(), compile_filter({"source": ""})
+    find_candidates(segment, clauses, 1)
+    select_rows(segment, clauses)
+
+
+def _warm_up_structure() -> None:
+    warm_up_build()
+    warm_up_search()
+
+
+JOBS = (_warm_up_structure, _warm_up_hits, _warm_up_merges, _warm_up_field_indexes)
 
 if __name__ == "__main__":
     for argument in sys.argv[1:]:

@@ -14,9 +14,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import bind_on_first_call, compile_kernel
-from topicring.index.columns import Bytes, Columns, Rows
-from topicring.index.records import copy_bytes, copy_payload
-from topicring.index.segment import Segment
+from topicring.index.columns import Rows
+from topicring.index.row_selection import RowSelection
+from topicring.index.segment import Segment, allocate_array
+from topicring.index.spans import Bytes, Offsets, Spans, copy_bytes
 from topicring.index.times import convert_to_time_key
 from topicring.index.values import (
     BUFFER_BYTES,
@@ -34,6 +35,9 @@ MIN_ROWS_PER_SAMPLE = 32
 MAX_SPLITTER_BYTES = 128
 # A row with a longer list is in an extra, last bucket, which every lookup includes.
 MAX_ELEMENT_COUNT = 32
+PUBLISHER_FIELD = b'"publisher":', b""
+
+_CHUNK_BYTES = 2 << 20  # Of payloads that a build holds at a time.
 
 
 class FieldIndex(NamedTuple):
@@ -46,17 +50,35 @@ class FieldIndex(NamedTuple):
 
 
 def build_index(segment: Segment, index_key: IndexKey) -> FieldIndex:
-    """Any thread may call this. It covers deleted rows too, so it never changes."""
-    field = *join_strings(index_key.field), index_key.is_time
-    sample_count = min(len(segment.states) // MIN_ROWS_PER_SAMPLE, MAX_SAMPLE_COUNT)
-    keys = np.empty((sample_count, MAX_SPLITTER_BYTES), np.uint8)
-    lengths = _sample_keys(segment.columns, *field, keys).tolist()
-    samples = sorted(key[:length].tobytes() for key, length in zip(keys, lengths, strict=True))
+    """Any thread may call this, and it may block. It covers deleted rows, so it never changes."""
+
+    def read_payloads(rows: Rows) -> Spans:
+        selection = RowSelection.from_rows(segment, rows)
+        if index_key.field == PUBLISHER_FIELD:
+            return selection.gather_heads()
+        return selection.read_payloads()
+
+    field, row_count = (*join_strings(index_key.field), index_key.is_time), len(segment.states)
+    chunk_rows = max(1, _CHUNK_BYTES * row_count // segment.encoded_bytes)
+    sample_count = min(row_count // MIN_ROWS_PER_SAMPLE, MAX_SAMPLE_COUNT)
+    sample_rows = np.arange(sample_count) * row_count // max(sample_count, 1)
+    samples: list[bytes] = []
+    for start in range(0, sample_count, chunk_rows):
+        keys, lengths = _sample_keys(
+            *read_payloads(sample_rows[start : start + chunk_rows]), *field
+        )
+        samples += (key[:n].tobytes() for key, n in zip(keys, lengths.tolist(), strict=True))
     splitters: list[bytes] = []
-    for key, equal_keys in itertools.groupby(samples):  # A frequent value gets a bucket of its own.
-        splitters += [key, key + b"\0"][: len(list(equal_keys))]
+    for key, equal_keys in itertools.groupby(sorted(samples)):
+        splitters += [key, key + b"\0"][: len(list(equal_keys))]  # A frequent value is alone.
     strings = join_strings(splitters)
-    return FieldIndex(*strings, *_fill_buckets(segment.columns, *field, *strings))
+    element_counts, buckets = np.zeros(row_count, np.uint8), []
+    for start in range(0, row_count, chunk_rows):
+        payloads = read_payloads(np.arange(start, min(start + chunk_rows, row_count)))
+        buckets.append(_find_buckets(*payloads, *field, *strings, element_counts[start:]))
+    rows = allocate_array(sum(map(len, buckets)), np.uint32)
+    starts = _sort_rows(np.concatenate(buckets), element_counts, len(splitters), rows)
+    return FieldIndex(*strings, starts, rows)
 
 
 @compile_kernel(forceinline=True)
@@ -71,12 +93,20 @@ def _read_key(
 
 
 @compile_kernel(nogil=True)
-def _sample_keys(columns: Columns, data: Bytes, offsets: Rows, is_time: bool, keys: Bytes) -> Rows:
-    """Write a prefix of one value key of evenly spaced rows, and return the lengths."""
-    text, key = np.empty(BUFFER_BYTES, np.uint8), np.empty(BUFFER_BYTES, np.uint8)
+def _sample_keys(
+    payloads: Bytes,
+    starts: Offsets,
+    payload_lengths: Offsets,
+    data: Bytes,
+    offsets: Rows,
+    is_time: bool,
+) -> tuple[Bytes, Rows]:
+    """Return a prefix of one value key of each payload, and the lengths of those prefixes."""
+    key = np.empty(BUFFER_BYTES, np.uint8)
+    keys = np.empty((len(starts), MAX_SPLITTER_BYTES), np.uint8)
     lengths, zero = np.zeros(len(keys), np.int64), offsets[0]  # A literal compiles callees again.
     for index in range(len(keys)):
-        stop = copy_payload(columns, index * len(columns.keys) // len(keys), text, zero)
+        text, stop = payloads[starts[index] :], payload_lengths[index]
         offset, is_list = find_field(text, stop, data, offsets, zero)
         element_count = 0
         while offset != NO_ELEMENT:
@@ -85,26 +115,27 @@ def _sample_keys(columns: Columns, data: Bytes, offsets: Rows, is_time: bool, ke
             if (index // element_count) % element_count == 0:  # Reservoir sampling.
                 length = min(length, MAX_SPLITTER_BYTES)
                 lengths[index] = copy_bytes(key, zero, length, keys[index], zero)
-    return lengths
+    return keys, lengths
 
 
 @compile_kernel(nogil=True)
-def _fill_buckets(
-    columns: Columns,
+def _find_buckets(
+    payloads: Bytes,
+    starts: Offsets,
+    lengths: Offsets,
     data: Bytes,
     offsets: Rows,
     is_time: bool,
     splitters: Bytes,
     splitter_offsets: Rows,
-) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
-    """Return the `starts` and `rows` of an index, by a counting sort."""
-    text, key = np.empty(BUFFER_BYTES, np.uint8), np.empty(BUFFER_BYTES, np.uint8)
-    row_count, splitter_count, zero = len(columns.keys), len(splitter_offsets) - 1, offsets[0]
-    buckets = np.empty(row_count * MAX_ELEMENT_COUNT, np.uint16)  # Unwritten pages cost nothing.
-    element_counts, starts = np.zeros(row_count, np.uint8), np.zeros(splitter_count + 4, np.uint32)
-    count = 0
-    for row in range(row_count):
-        stop = copy_payload(columns, row, text, zero)
+    element_counts: Bytes,
+) -> NDArray[np.uint16]:
+    """Return the bucket of each element of each payload, and count the payloads' elements."""
+    key = np.empty(BUFFER_BYTES, np.uint8)
+    splitter_count, zero = len(splitter_offsets) - 1, offsets[0]
+    buckets, count = np.empty(len(starts) * MAX_ELEMENT_COUNT, np.uint16), 0
+    for row in range(len(starts)):
+        text, stop = payloads[starts[row] :], lengths[row]
         offset, is_list = find_field(text, stop, data, offsets, zero)
         while offset != NO_ELEMENT:
             length, offset = _read_key(text, offset, stop, is_list, is_time, key)
@@ -115,17 +146,29 @@ def _fill_buckets(
             if element_counts[row] == MAX_ELEMENT_COUNT and offset != NO_ELEMENT:
                 bucket, offset = splitter_count + 1, NO_ELEMENT
             buckets[count] = bucket
-            starts[bucket + 2] += 1
             count += 1
-    for bucket in range(2, len(starts)):
-        starts[bucket] += starts[bucket - 1]
-    rows, count = np.empty(count, np.uint32), 0
-    for row in range(row_count):
+    return buckets[:count].copy()
+
+
+@compile_kernel(nogil=True)
+def _sort_rows(
+    buckets: NDArray[np.uint16],
+    element_counts: Bytes,
+    splitter_count: int,
+    rows: NDArray[np.uint32],
+) -> NDArray[np.uint32]:
+    """Fill the `rows` of an index by a counting sort, and return its `starts`."""
+    starts, count = np.zeros(splitter_count + 4, np.uint32), 0
+    for bucket in buckets:
+        starts[bucket + 2] += 1
+    for index in range(2, len(starts)):
+        starts[index] += starts[index - 1]
+    for row in range(len(element_counts)):
         for _ in range(element_counts[row]):
             rows[starts[buckets[count] + 1]] = row
             starts[buckets[count] + 1] += 1
             count += 1
-    return starts[:-1], rows
+    return starts[:-1]
 
 
 @bind_on_first_call

@@ -1,22 +1,92 @@
-"""Turns the rows that a search found into their keys and payloads."""
+"""Turns the rows that a search found into *encoded hits*, with their keys and payloads.
+
+Those are MessagePack for a list of (distance, key, payload), with fixed-width headers, so that they
+decode in one call and a kernel can walk through them.
+"""
+
+import struct
+from collections.abc import Sequence
 
 import numpy as np
 
 from topicring.curve.interval import KEY_BYTES
-from topicring.curve.jit import compile_kernel
-from topicring.index.columns import KEY_WORDS, Bytes, Columns
+from topicring.curve.jit import bind_on_first_call, compile_kernel
+from topicring.index.columns import KEY_WORDS, MAX_INLINE_BYTES, Columns
 from topicring.index.keys import swap_bytes
-from topicring.index.records import copy_payload, get_payload_length
+from topicring.index.records import copy_head
 from topicring.index.search.searcher import HIT_DTYPE
+from topicring.index.segment import Segment
+from topicring.index.spans import Bytes, to_int64
+from topicring.protocol.replica_messages import HITS_DECODER, RawHit
+from topicring.storage.errors import CorruptDataError
+
+NO_HITS = b"\xdd\0\0\0\0"
+LIST_HEADER_BYTES = len(NO_HITS)
+HIT_HEADER_BYTES = 15 + KEY_BYTES  # It ends with the payload's length.
 
 # MessagePack type codes.
 _ARRAY_32, _ARRAY_OF_THREE, _FLOAT_64, _BIN_8, _BIN_16 = 0xDD, 0x93, 0xCB, 0xC4, 0xC5
-_LIST_HEADER_BYTES = 5
-_HIT_HEADER_BYTES = 15 + KEY_BYTES
+# A cold payload's span in the encoded hits, its segment's index, and the span of its record.
+_GAP = struct.Struct("5q")
+_GAP_FIELD_COUNT = 5
+
+
+class PendingHits:
+    """Hits of which some payloads must still be read. No later write changes them."""
+
+    __slots__ = ("_gaps", "_segments", "encoded")
+
+    def __init__(self, segments: Sequence[Segment], encoded: bytes, gaps: bytes) -> None:
+        """The last two arguments are the result of `encode_hits`."""
+        self._segments = segments
+        self.encoded = bytearray(encoded)
+        self._gaps: list[tuple[int, ...]] = list(_GAP.iter_unpack(gaps))
+
+    @property
+    def hits(self) -> list[RawHit]:
+        """The distances and keys are final. A payload that is still unread has only zeros."""
+        return HITS_DECODER.decode(self.encoded)
+
+    @property
+    def missing_count(self) -> int:
+        return len(self._gaps)
+
+    def load(self) -> list[RawHit]:
+        """Return the complete hits. This blocks, and may raise `CorruptDataError`.
+
+        All cache misses are requested from the disk before any is awaited.
+        """
+        self.load_payloads()
+        return self.hits
+
+    def load_payloads(self) -> None:
+        """Like `load`, and leave the hits encoded."""
+        missing_gaps = []
+        while not self.try_load():
+            missing_gaps.append(gap := self._gaps.pop())
+            self._segments[gap[2]].cold.payloads.prefetch_span(*gap[3:])
+        self._gaps = missing_gaps[::-1]
+        self._fill_gaps(may_block=True)
+
+    def try_load(self) -> bool:
+        """Read cached payloads, and return False at the first that is not. This never blocks."""
+        try:
+            self._fill_gaps(may_block=False)
+        except (BlockingIOError, CorruptDataError):  # `load` raises the second again.
+            return False
+        return True
+
+    def _fill_gaps(self, may_block: bool) -> None:
+        gaps, segments, encoded = self._gaps, self._segments, memoryview(self.encoded)
+        while gaps:
+            start, stop, index, record_start, record_stop = gaps[-1]
+            payload = segments[index].read_cold_payload(record_start, record_stop, may_block)
+            encoded[start:stop] = payload
+            gaps.pop()
 
 
 @compile_kernel()
-def _write_integer(output: Bytes, offset: int, value: int | np.uint64, byte_count: int) -> int:
+def write_integer(output: Bytes, offset: int, value: int | np.uint64, byte_count: int) -> int:
     for index in range(byte_count):
         output[np.uint64(offset + index)] = np.uint64(value) >> np.uint64(
             8 * (byte_count - 1 - index)
@@ -24,22 +94,45 @@ def _write_integer(output: Bytes, offset: int, value: int | np.uint64, byte_coun
     return offset + byte_count
 
 
+@compile_kernel(forceinline=True)
+def write_list_header(output: Bytes, hit_count: int) -> int:
+    return write_integer(output, 0, _ARRAY_32 << 32 | hit_count, LIST_HEADER_BYTES)
+
+
+@compile_kernel(forceinline=True)
+def find_payload(encoded: Bytes, offset: int) -> tuple[int, int]:
+    """Return the span of the payload of the hit at `offset`. The next hit follows it."""
+    start = offset + HIT_HEADER_BYTES
+    return start, start + (to_int64(encoded[start - 2]) << 8 | to_int64(encoded[start - 1]))
+
+
+@bind_on_first_call
 @compile_kernel()
-def encode_hits(segments: list[Columns], hit_data: bytes) -> bytes:
-    """Return MessagePack for a list of (distance, key, payload), which decodes in one call."""
-    hits, byte_count = np.frombuffer(hit_data, HIT_DTYPE), _LIST_HEADER_BYTES
-    for hit in hits:
-        byte_count += _HIT_HEADER_BYTES + get_payload_length(segments[hit.segment], hit.row)
-    output = np.empty(byte_count, np.uint8)
-    offset = _write_integer(output, 0, _ARRAY_32 << 32 | len(hits), 5)
+def encode_hits(segments: list[Columns], hit_data: bytes) -> tuple[bytes, bytes]:
+    """Return the encoded hits with zeros for each cold payload, and a `_GAP` for each of those."""
+    hits, byte_count = np.frombuffer(hit_data, HIT_DTYPE), LIST_HEADER_BYTES
+    gaps, gap_count = np.empty((len(hits), _GAP_FIELD_COUNT), np.int64), 0
+    for index, hit in enumerate(hits):  # These cache misses overlap.
+        columns = segments[hit.segment]
+        byte_count += HIT_HEADER_BYTES + columns.payload_lengths[hit.row]
+        gaps[index, 0], gaps[index, 1] = columns.locations[hit.row], columns.publisher_ids[hit.row]
+    output = np.zeros(byte_count, np.uint8)
+    offset = write_list_header(output, len(hits))
     for hit in hits:
         columns = segments[hit.segment]
-        offset = _write_integer(output, offset, _ARRAY_OF_THREE << 8 | _FLOAT_64, 2)
-        offset = _write_integer(output, offset, np.float64(hit.distance).view(np.uint64), 8)
-        offset = _write_integer(output, offset, _BIN_8 << 8 | KEY_BYTES, 2)
+        offset = write_integer(output, offset, _ARRAY_OF_THREE << 8 | _FLOAT_64, 2)
+        offset = write_integer(output, offset, np.float64(hit.distance).view(np.uint64), 8)
+        offset = write_integer(output, offset, _BIN_8 << 8 | KEY_BYTES, 2)
         for word in range(KEY_WORDS):
-            offset = _write_integer(output, offset, swap_bytes(columns.keys[hit.row, word]), 8)
-        payload_length = get_payload_length(columns, hit.row)
-        offset = _write_integer(output, offset, _BIN_16 << 16 | payload_length, 3)
-        offset = copy_payload(columns, hit.row, output, offset)
-    return output.tobytes()
+            offset = write_integer(output, offset, swap_bytes(columns.keys[hit.row, word]), 8)
+        length = to_int64(columns.payload_lengths[hit.row])
+        offset = write_integer(output, offset, _BIN_16 << 16 | length, 3)
+        if length <= MAX_INLINE_BYTES:
+            copy_head(columns, hit.row, output, offset)
+        else:
+            gap, location = gaps[gap_count], columns.locations[hit.row]
+            gap[0], gap[1], gap[2] = offset, offset + length, hit.segment
+            gap[3], gap[4] = columns.cold_offsets[location], columns.cold_offsets[location + 1]
+            gap_count += 1
+        offset += length
+    return output.tobytes(), gaps[:gap_count].tobytes()

@@ -1,15 +1,11 @@
 """Kernels that compare keys and find them in a segment."""
 
 import numpy as np
-from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import compile_kernel
-from topicring.index.columns import DELETED, KEY_WORDS, Columns, Rows
+from topicring.index.columns import KEY_WORDS, KeyWords
 
-KeyWords = NDArray[np.uint64]  # Shape (row count, KEY_WORDS).
-
-ABSENT_ROW = -1
 HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -42,16 +38,7 @@ def hash_key(keys: KeyWords, row: int) -> np.uint64:
 
 
 @compile_kernel()
-def compute_bloom_bits(key_hash: np.uint64, word_count: int) -> tuple[np.uint64, np.uint64]:
-    """Return a key's word index and bit mask in a Bloom filter: one cache miss per lookup."""
-    mask = np.uint64(0)
-    for shift in range(0, 24, 6):
-        mask |= np.uint64(1) << ((key_hash >> np.uint64(shift)) & np.uint64(63))
-    return ((key_hash >> np.uint64(32)) * np.uint64(word_count)) >> np.uint64(32), mask
-
-
-@compile_kernel()
-def _count_keys_below(sorted_keys: KeyWords, keys: KeyWords, index: int) -> int:
+def count_keys_below(sorted_keys: KeyWords, keys: KeyWords, index: int) -> int:
     low, high = 0, len(sorted_keys)
     while low < high:
         middle = (low + high) >> 1
@@ -74,20 +61,4 @@ def find_boundary_row(keys: KeyWords, boundary: bytes) -> int:
         return 0
     if compare_keys(keys, len(keys) - 1, words, first) < 0:
         return len(keys)
-    return _count_keys_below(keys, words, first)
-
-
-@compile_kernel()
-def find_rows(columns: Columns, keys: bytes) -> Rows:
-    """Return the live row of each of the concatenated `keys`, or ABSENT_ROW."""
-    words = np.frombuffer(keys, np.uint64).reshape(-1, KEY_WORDS)
-    stored, states, bloom_filter = columns.keys, columns.states, columns.bloom_filter
-    rows = np.empty(len(words), np.int64)
-    for index in range(len(words)):
-        rows[index] = ABSENT_ROW
-        word, mask = compute_bloom_bits(hash_key(words, index), len(bloom_filter))
-        if bloom_filter[word] & mask == mask:
-            row = min(_count_keys_below(stored, words, index), len(stored) - 1)
-            if compare_keys(stored, row, words, index) == 0 and states[row] != DELETED:
-                rows[index] = row
-    return rows
+    return count_keys_below(keys, words, first)

@@ -1,162 +1,223 @@
-"""Kernels for payloads, stored as differences from a template so that each is read on its own.
+"""Kernels for the hot part of payloads: each row's publisher, and the inline payloads.
 
-The first payload of each publisher in a segment is stored whole and becomes a *template*
-(publishers with the same hash share one). Another payload has five parts: prefix, head, infix, tail
-and suffix. It shares the prefix, infix and suffix with the template, the last two at the same
-distance from the end. Its *record* is five bytes (the template index, and the lengths of the
-prefix, infix, tail and suffix), the head and the tail.
+A row's *head* is its payload if that is inline, and otherwise only its publisher field. Each
+publisher of a segment has a *template*, which is the longest of its heads. An inline payload has
+five parts: prefix, front, infix, back and suffix. It shares the prefix, infix and suffix with the
+template, the last two at the same distance from the end. Its *record* is four bytes (the lengths of
+the prefix, infix, back and suffix), the front and the back, so each is read on its own.
 """
 
-from typing import Any
-
 import numpy as np
+from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
-from topicring.index.columns import RECORD_HEADER_BYTES, Bytes, Columns
+from topicring.index.columns import MAX_INLINE_BYTES, Columns, Rows
+from topicring.index.keys import HASH_MULTIPLIER
+from topicring.index.spans import Bytes, Offsets, copy_bytes, to_int64
+from topicring.index.values import find_delimiter
 
-_MAX_SHARED_BYTES = 255
+RECORD_HEADER_BYTES = 4
+
 _COMMA = ord(",")  # A payload's first comma ends its publisher field.
+_INITIAL_SLOT_COUNT = 16
 
 
 @compile_kernel(forceinline=True)
-def copy_bytes(source: Bytes, start: int, stop: int, target: Bytes, offset: int) -> int:
-    """Copy `source[start:stop]` to `offset`, ascending, and return the offset after the copy."""
-    for index in range(stop - start):
-        # Unsigned indices skip numba's test for negative ones, which prevents SIMD.
-        target[np.uint64(offset + index)] = source[np.uint64(start + index)]
-    return offset + stop - start
+def find_publisher_end(text: Bytes, start: int, stop: int) -> int:
+    """Return the offset of the first comma of the payload `text[start:stop]`."""
+    stop = min(stop, start + MAX_INLINE_BYTES)  # Only a malformed payload has no comma by then.
+    while start < stop and text[np.uint64(start)] != _COMMA:
+        start += 1
+    return start
 
 
 @compile_kernel(forceinline=True)
-def _locate_parts(columns: Columns, row: int) -> tuple[tuple[Any, Any], ...]:
-    """Return the (start, stop) in `records` of each of a payload's five parts."""
-    records, offsets = columns.records, columns.record_offsets
-    start = offsets[row]
-    template = columns.template_rows[records[start]] - 1
-    prefix_start = offsets[template] + RECORD_HEADER_BYTES
-    suffix_stop = np.int64(offsets[template + 1])
-    suffix_start = suffix_stop - records[start + 4]
-    infix_stop = suffix_start - records[start + 3]
-    tail_stop = np.int64(offsets[row + 1])
-    tail_start = tail_stop - records[start + 3]
-    return (
-        (prefix_start, prefix_start + records[start + 1]),
-        (start + RECORD_HEADER_BYTES, tail_start),
-        (infix_stop - records[start + 2], infix_stop),
-        (tail_start, tail_stop),
-        (suffix_start, suffix_stop),
+def find_source_field(text: Bytes, start: int, stop: int) -> tuple[int, int]:
+    """Return the span of `,"source":"..."` in the payload `text[start:stop]`."""
+    start = find_publisher_end(text, start, stop)
+    return start, find_delimiter(text, start + 1, stop)
+
+
+@compile_kernel(forceinline=True)
+def hash_bytes(text: Bytes, start: int, stop: int) -> np.uint32:
+    """Segment files store these hashes, so a change needs a new format version."""
+    state = np.uint64(stop - start)
+    for word_start in range(start, stop, 8):
+        word = np.uint64(0)
+        for offset in range(word_start, min(word_start + 8, stop)):
+            word = word << np.uint64(8) | np.uint64(text[np.uint64(offset)])
+        state = (state ^ (state >> np.uint64(32)) ^ word) * HASH_MULTIPLIER
+    return np.uint32(((state ^ (state >> np.uint64(32))) * HASH_MULTIPLIER) >> np.uint64(32))
+
+
+@compile_kernel()
+def hash_source(source_field: bytes) -> np.uint32:
+    """Return the hash of the rows whose `find_source_field` is `source_field`."""
+    return hash_bytes(np.frombuffer(source_field, np.uint8), 0, len(source_field))
+
+
+@compile_kernel(forceinline=True)
+def are_bytes_equal(
+    left: Bytes, left_start: int, right: Bytes, right_start: int, count: int
+) -> bool:
+    difference = 0
+    for index in range(count):
+        difference |= left[np.uint64(left_start + index)] ^ right[np.uint64(right_start + index)]
+    return difference == 0
+
+
+@compile_kernel()
+def has_publisher(columns: Columns, publisher_id: int, payload_prefix: bytes) -> bool:
+    """Return whether the payloads with `publisher_id` start with `payload_prefix`."""
+    start, stop = columns.template_offsets[publisher_id], columns.template_offsets[publisher_id + 1]
+    prefix = np.frombuffer(payload_prefix, np.uint8)
+    return len(prefix) <= stop - start and are_bytes_equal(
+        columns.templates, start, prefix, 0, len(prefix)
     )
 
 
-@compile_kernel()
-def get_payload_length(columns: Columns, row: int) -> int:
-    length = 0
-    for start, stop in _locate_parts(columns, row):
-        length += stop - start
-    return length
+@compile_kernel(nogil=True)
+def encode_records(
+    heads: Bytes,
+    head_lengths: Bytes,
+    payload_lengths: NDArray[np.uint16],
+    publisher_ids: NDArray[np.uint32],
+    locations: NDArray[np.uint32],
+    records: Bytes,
+) -> tuple[NDArray[np.uint32], Bytes, int]:
+    """Fill the last three arrays. Return the template offsets, the templates, and the record bytes.
+
+    `heads` holds the rows' heads consecutively.
+    """
+    template_spans = _assign_publishers(heads, head_lengths, publisher_ids)
+    template_offsets = np.zeros(len(template_spans) + 1, np.uint32)
+    for index, (start, stop) in enumerate(template_spans):
+        template_offsets[index + 1] = template_offsets[index] + stop - start
+    templates = np.empty(template_offsets[-1], np.uint8)
+    for index, (start, stop) in enumerate(template_spans):
+        copy_bytes(heads, start, stop, templates, template_offsets[index])
+    start = offset = cold_count = 0
+    for row in range(len(head_lengths)):
+        stop = start + head_lengths[row]
+        if payload_lengths[row] > MAX_INLINE_BYTES:
+            locations[row] = cold_count
+            cold_count += 1
+        else:
+            locations[row] = offset
+            template_span = template_spans[publisher_ids[row]]
+            offset = _encode_record(heads, (start, stop), template_span, records, offset)
+        start = stop
+    return template_offsets, templates, offset
 
 
 @compile_kernel()
-def copy_payload(columns: Columns, row: int, target: Bytes, offset: int) -> int:
-    """Write the payload of `row` at `offset`, and return the offset after it."""
-    records = columns.records
-    for start, stop in _locate_parts(columns, row):
-        offset = copy_bytes(records, start, stop, target, offset)
-    return offset
-
-
-@compile_kernel()
-def has_bytes_at(columns: Columns, row: int, position: int, expected: bytes) -> bool:
-    """Return whether the payload of `row` contains `expected` at `position`."""
-    records = columns.records
-    index = -position  # The index in `expected` of the current part's first byte.
-    for start, stop in _locate_parts(columns, row):
-        difference = 0
-        for offset in range(max(0, -index), min(stop - start, len(expected) - index)):
-            difference |= records[np.uint64(start + offset)] ^ expected[np.uint64(index + offset)]
-        if difference:
-            return False
-        index += stop - start
-    return index >= len(expected)
-
-
-@compile_kernel()
-def find_publisher_end(columns: Columns, row: int) -> int:
-    """Return the position of the first comma in the payload of `row`, or else its length."""
-    records = columns.records
-    position = 0
-    for start, stop in _locate_parts(columns, row):
-        for offset in range(start, stop):
-            if records[np.uint64(offset)] == _COMMA:
-                return int(position + offset - start)
-        position += stop - start
-    return position
-
-
-@compile_kernel()
-def hash_publisher(columns: Columns, row: int, multiplier: np.uint64) -> np.uint64:
-    """Return a 64-bit hash of the payload of `row`, up to its first comma."""
-    records = columns.records
-    state = np.uint64(0)
-    for start, stop in _locate_parts(columns, row):
-        for offset in range(start, stop):
-            byte = np.uint64(records[np.uint64(offset)])
-            if byte == _COMMA:
-                return state
-            state = (state ^ (state >> np.uint64(32)) ^ byte) * multiplier
-    return state
-
-
-@compile_kernel()
-def compress_record(columns: Columns, row: int, stop: int) -> None:
-    """Convert the last record in place: it holds a whole payload, from its header to `stop`."""
-    records, offsets, templates = columns.records, columns.record_offsets, columns.template_rows
-    header = offsets[row]
-    start = header + RECORD_HEADER_BYTES
-    template_index = hash_field(records, start, stop)[0] % len(templates)
-    template = templates[template_index] - 1
-    prefix = infix = tail = suffix = 0
-    if template < 0:
-        templates[template_index] = row + 1
-    else:
-        template_start, template_stop = (
-            offsets[template] + RECORD_HEADER_BYTES,
-            offsets[template + 1],
-        )
-        length = min(stop - start, template_stop - template_start)
-        while prefix < min(length, _MAX_SHARED_BYTES) and (
-            records[np.uint64(start + prefix)] == records[np.uint64(template_start + prefix)]
-        ):
-            prefix += 1
-        while suffix < min(length - prefix, _MAX_SHARED_BYTES) and (
-            records[np.uint64(stop - 1 - suffix)] == records[np.uint64(template_stop - 1 - suffix)]
-        ):
-            suffix += 1
-        limit = min(length - prefix - suffix, _MAX_SHARED_BYTES)
-        infix, tail = _find_infix(records, stop - suffix, template_stop - suffix, limit)
-    for index, value in enumerate((template_index, prefix, infix, tail, suffix)):
-        records[header + index] = value
-    tail_start = stop - suffix - tail
-    head_stop = copy_bytes(records, start + prefix, tail_start - infix, records, start)
-    offsets[row + 1] = copy_bytes(records, tail_start, stop - suffix, records, head_stop)
+def _assign_publishers(
+    heads: Bytes, head_lengths: Bytes, publisher_ids: NDArray[np.uint32]
+) -> list[tuple[int, int]]:
+    """Number the distinct publisher fields, and return the span of the longest head of each."""
+    spans = [(0, 0) for _ in range(0)]
+    slots = np.zeros(_INITIAL_SLOT_COUNT, np.uint32)  # An open hash table of ids plus one.
+    stop = 0
+    for row in range(len(head_lengths)):
+        start, stop = stop, stop + head_lengths[row]
+        slot = _find_slot(heads, start, stop, slots, spans)
+        if slots[slot] == 0:
+            spans.append((start, stop))
+            slots[slot] = len(spans)
+        publisher_ids[row] = publisher_id = slots[slot] - 1
+        if stop - start > spans[publisher_id][1] - spans[publisher_id][0]:
+            spans[publisher_id] = start, stop
+        if 2 * len(spans) > len(slots):
+            slots = np.zeros(4 * len(slots), np.uint32)
+            for index, span in enumerate(spans):
+                slots[_find_slot(heads, span[0], span[1], slots, spans)] = index + 1
+    return spans
 
 
 @compile_kernel(forceinline=True)
-def _find_infix(records: Bytes, stop: int, template_stop: int, limit: int) -> tuple[int, int]:
-    """Return the longest match in the `limit` bytes before both stops, and the length after it."""
-    best = length = 0
-    for distance in range(1, limit + 1):
-        byte = records[np.uint64(stop - distance)]
-        length = (length + 1) * (byte == records[np.uint64(template_stop - distance)])
-        best = max(best, length << 8 | distance - length)
-    return best >> 8, best & 0xFF
+def _find_slot(
+    heads: Bytes, start: int, stop: int, slots: NDArray[np.uint32], spans: list[tuple[int, int]]
+) -> int:
+    """Return the slot that has the publisher of `heads[start:stop]`, or else the free one."""
+    length = find_publisher_end(heads, start, stop) - start
+    slot = to_int64(hash_bytes(heads, start, start + length)) & (len(slots) - 1)
+    while slots[slot]:
+        other, other_stop = spans[slots[slot] - 1]
+        if find_publisher_end(heads, other, other_stop) - other == length and are_bytes_equal(
+            heads, start, heads, other, length
+        ):
+            break
+        slot = (slot + 1) & (len(slots) - 1)
+    return int(slot)
 
 
 @compile_kernel(forceinline=True)
-def hash_field(payloads: Bytes, start: int, stop: int) -> tuple[int, int]:
-    """Return a one-byte hash of the bytes before the next comma, and the offset after the comma."""
-    state = 0
-    while start < stop and payloads[np.uint64(start)] != _COMMA:
-        state = (31 * state + payloads[np.uint64(start)]) & 0xFF
-        start += 1
-    return state, start + 1
+def _encode_record(
+    heads: Bytes, span: tuple[int, int], template_span: tuple[int, int], records: Bytes, offset: int
+) -> int:
+    """Write the record of the payload at `span`, and return the offset after it."""
+    (start, stop), (template_start, template_stop) = span, template_span
+    length = stop - start  # The template is at least as long.
+    prefix = suffix = 0
+    while prefix < length and (
+        heads[np.uint64(start + prefix)] == heads[np.uint64(template_start + prefix)]
+    ):
+        prefix += 1
+    while suffix < length - prefix and (
+        heads[np.uint64(stop - 1 - suffix)] == heads[np.uint64(template_stop - 1 - suffix)]
+    ):
+        suffix += 1
+    best = run = 0
+    for distance in range(1, length - prefix - suffix + 1):
+        byte = heads[np.uint64(stop - suffix - distance)]
+        run = (run + 1) * (byte == heads[np.uint64(template_stop - suffix - distance)])
+        best = max(best, run << 8 | distance - run)
+    infix, back = best >> 8, best & 0xFF
+    for index, value in enumerate((prefix, infix, back, suffix)):
+        records[offset + index] = value
+    back_start = stop - suffix - back
+    offset += RECORD_HEADER_BYTES
+    offset = copy_bytes(heads, start + prefix, back_start - infix, records, offset)
+    return copy_bytes(heads, back_start, stop - suffix, records, offset)
+
+
+@compile_kernel()
+def copy_head(columns: Columns, row: int, target: Bytes, offset: int) -> int:
+    """Write the head of `row` at `offset`, and return the offset after it."""
+    templates, publisher_id = columns.templates, columns.publisher_ids[row]
+    template_start = to_int64(columns.template_offsets[publisher_id])
+    template_stop = to_int64(columns.template_offsets[publisher_id + 1])
+    length = to_int64(columns.payload_lengths[row])
+    if length > MAX_INLINE_BYTES:
+        stop = find_publisher_end(templates, template_start, template_stop)
+        return copy_bytes(templates, template_start, stop, target, offset)
+    records, header = columns.records, to_int64(columns.locations[row])
+    prefix, infix = to_int64(records[header]), to_int64(records[header + 1])
+    back, suffix = to_int64(records[header + 2]), to_int64(records[header + 3])
+    front_start = header + RECORD_HEADER_BYTES
+    back_start = front_start + length - prefix - infix - back - suffix
+    infix_stop = template_stop - suffix - back
+    offset = copy_bytes(templates, template_start, template_start + prefix, target, offset)
+    offset = copy_bytes(records, front_start, back_start, target, offset)
+    offset = copy_bytes(templates, infix_stop - infix, infix_stop, target, offset)
+    offset = copy_bytes(records, back_start, back_start + back, target, offset)
+    return copy_bytes(templates, template_stop - suffix, template_stop, target, offset)
+
+
+@compile_kernel(nogil=True)
+def copy_heads(columns: Columns, rows: Rows, target: Bytes, target_starts: Offsets) -> None:
+    for index, row in enumerate(rows):
+        copy_head(columns, row, target, target_starts[index])
+
+
+@compile_kernel(nogil=True)
+def measure_heads(columns: Columns, rows: Rows, positions: Rows, head_lengths: Bytes) -> None:
+    """Write the length of each row's head at its position."""
+    templates, offsets = columns.templates, columns.template_offsets
+    payload_lengths, publisher_ids = columns.payload_lengths, columns.publisher_ids
+    for index, row in enumerate(rows):
+        length = to_int64(payload_lengths[row])
+        if length > MAX_INLINE_BYTES:
+            start = to_int64(offsets[publisher_ids[row]])
+            length = find_publisher_end(templates, start, offsets[publisher_ids[row] + 1]) - start
+        head_lengths[positions[index]] = length

@@ -1,164 +1,56 @@
-"""Kernels that write, merge, delete and read a segment's rows."""
-
-import heapq
+"""Kernels that find, order, move and delete the rows of segments. They read only hot parts."""
 
 import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import compile_kernel
-from topicring.index.columns import (
-    DELETED,
-    INSIDE_BOUNDS,
-    KEY_WORDS,
-    OUTSIDE_BOUNDS,
-    RECORD_HEADER_BYTES,
-    Bytes,
-    Columns,
-    Rows,
-)
-from topicring.index.keys import (
-    ABSENT_ROW,
-    HASH_MULTIPLIER,
-    KeyWords,
-    compute_bloom_bits,
-    find_rows,
-    hash_key,
-    swap_bytes,
-)
-from topicring.index.records import (
-    compress_record,
-    copy_bytes,
-    copy_payload,
-    find_publisher_end,
-    get_payload_length,
-    has_bytes_at,
-    hash_field,
-)
-from topicring.model.keys import Keys
-from topicring.model.vectors import Vectors
+from topicring.index.columns import DELETED, KEY_WORDS, Columns, KeyWords, Rows
+from topicring.index.keys import compare_keys, count_keys_below, hash_key, swap_bytes
+from topicring.index.records import has_publisher, hash_source
+from topicring.index.spans import Bytes, to_int64
 
 OUTCOME_DELETED = 0
 OUTCOME_ABSENT = 1
 OUTCOME_FORBIDDEN = 2
 
-
-@compile_kernel(forceinline=True)
-def _copy_row(
-    keys: KeyWords,
-    vectors: Vectors,
-    row: int,
-    target_keys: KeyWords,
-    target_vectors: Vectors,
-    target_row: int,
-) -> None:
-    for word in range(KEY_WORDS):
-        target_keys[target_row, word] = keys[row, word]
-    for axis in range(vectors.shape[1]):
-        target_vectors[target_row, axis] = vectors[row, axis]
+ABSENT_ROW = -1
+BLOOM_ROWS_PER_WORD = 6
 
 
 @compile_kernel()
-def _fill_bloom_filter(columns: Columns) -> None:
-    keys, bloom_filter = columns.keys, columns.bloom_filter
+def _compute_bloom_bits(key_hash: np.uint64, word_count: int) -> tuple[np.uint64, np.uint64]:
+    """Return a key's word index and bit mask in a Bloom filter: one cache miss per lookup."""
+    mask = np.uint64(0)
+    for shift in range(0, 24, 6):
+        mask |= np.uint64(1) << ((key_hash >> np.uint64(shift)) & np.uint64(63))
+    return ((key_hash >> np.uint64(32)) * np.uint64(word_count)) >> np.uint64(32), mask
+
+
+@compile_kernel(nogil=True)
+def fill_bloom_filter(keys: KeyWords, bloom_filter: NDArray[np.uint64]) -> None:
     for row in range(len(keys)):
-        word, mask = compute_bloom_bits(hash_key(keys, row), len(bloom_filter))
+        word, mask = _compute_bloom_bits(hash_key(keys, row), len(bloom_filter))
         bloom_filter[word] |= mask
 
 
-@compile_kernel(nogil=True)
-def write_rows(
-    target: Columns,
-    first_row: int,
-    keys: Keys,
-    vectors: Vectors,
-    offsets: NDArray[np.uint32],
-    payloads: Bytes,
-    bounds: tuple[float, float],
-) -> None:
-    """Append the columns of a batch to `target`, which has `first_row` rows so far."""
-    words = keys.view(np.uint64)
-    for index in range(len(words)):
-        row = first_row + index
-        _copy_row(words, vectors, index, target.keys, target.vectors, row)
-        is_inside = True
-        for axis in range(vectors.shape[1]):
-            is_inside &= (bounds[0] <= vectors[index, axis]) & (vectors[index, axis] <= bounds[1])
-        target.states[row] = INSIDE_BOUNDS if is_inside else OUTSIDE_BOUNDS
-
-        start, stop = offsets[index], offsets[index + 1]
-        checksum = hash_key(words, index)
-        for offset in range(start, stop):
-            checksum = (checksum ^ payloads[np.uint64(offset)]) * HASH_MULTIPLIER
-        target.checksums[row] = checksum >> np.uint64(32)
-        target.publisher_hashes[row], source_start = hash_field(payloads, start, stop)
-        target.source_hashes[row] = hash_field(payloads, source_start, stop)[0]
-        offset = target.record_offsets[row] + RECORD_HEADER_BYTES
-        compress_record(target, row, copy_bytes(payloads, start, stop, target.records, offset))
-    if first_row + len(words) == len(target.keys):
-        _fill_bloom_filter(target)
-
-
-@compile_kernel(forceinline=True)
-def _create_cursor(keys: KeyWords, source_index: int, row: int) -> tuple[np.uint64, ...]:
-    """Return a tuple that sorts by the key of `row` and ends with `source_index` and `row`."""
-    return (
-        swap_bytes(keys[row, 0]),
-        swap_bytes(keys[row, 1]),
-        swap_bytes(keys[row, 2]),
-        swap_bytes(keys[row, 3]),
-        swap_bytes(keys[row, 4]),
-        swap_bytes(keys[row, 5]),
-        np.uint64(source_index),
-        np.uint64(row),
-    )
-
-
-@compile_kernel(nogil=True)
-def merge_rows(
-    target: Columns, sources: list[Columns], states: Bytes, origins: NDArray[np.uint32]
-) -> None:
-    """Fill `target` with the rows that are live in `states`, the sources' concatenated states.
-
-    `origins` receives each target row's index in `states`.
-    """
-    first_rows = np.empty(len(sources) + 1, np.int64)
-    first_rows[0] = 0
-    for index, source in enumerate(sources):
-        first_rows[index + 1] = first_rows[index] + len(source.keys)
-    target_row = first_rows[0]
-    cursors = [
-        _create_cursor(source.keys, index, target_row) for index, source in enumerate(sources)
-    ]
-    heapq.heapify(cursors)
-    while cursors:
-        index, row = np.int64(cursors[0][-2]), np.int64(cursors[0][-1])  # type: ignore[assignment]
-        source, origin = sources[index], first_rows[index] + row
-        if row + 1 < len(source.keys):
-            heapq.heapreplace(cursors, _create_cursor(source.keys, index, int(row + 1)))
-        else:
-            heapq.heappop(cursors)
-        if states[origin] != DELETED:
-            origins[target_row] = origin
-            _copy_row(
-                source.keys, source.vectors, int(row), target.keys, target.vectors, target_row
-            )
-            target.checksums[target_row] = source.checksums[row]
-            target.publisher_hashes[target_row] = source.publisher_hashes[row]
-            target.source_hashes[target_row] = source.source_hashes[row]
-            offset = target.record_offsets[target_row] + RECORD_HEADER_BYTES
-            compress_record(
-                target, target_row, copy_payload(source, int(row), target.records, offset)
-            )
-            target_row += 1
-    _fill_bloom_filter(target)
-
-
 @compile_kernel()
-def gather_states(source_states: Bytes, origins: NDArray[np.uint32], states: Bytes) -> None:
-    """Like `np.take`, which would first convert `origins` to 8 bytes a row."""
-    for row in range(len(states)):
-        states[row] = source_states[origins[row]]
+def find_rows(columns: Columns, keys: bytes) -> Rows:
+    """Return the live row of each of the concatenated `keys`, or ABSENT_ROW."""
+    words = np.frombuffer(keys, np.uint64).reshape(-1, KEY_WORDS)
+    stored, states, bloom_filter = columns.keys, columns.states, columns.bloom_filter
+    lowest, highest = swap_bytes(stored[0, 0]), swap_bytes(stored[-1, 0])
+    rows = np.empty(len(words), np.int64)
+    for index in range(len(words)):
+        rows[index] = ABSENT_ROW
+        if not lowest <= swap_bytes(words[index, 0]) <= highest:  # Most partitions end here.
+            continue
+        word, mask = _compute_bloom_bits(hash_key(words, index), len(bloom_filter))
+        if bloom_filter[word] & mask == mask:
+            row = min(count_keys_below(stored, words, index), len(stored) - 1)
+            if compare_keys(stored, row, words, index) == 0 and states[row] != DELETED:
+                rows[index] = row
+    return rows
 
 
 @compile_kernel()
@@ -170,7 +62,9 @@ def delete_rows(segments: list[Columns], keys: bytes, payload_prefix: bytes) -> 
         for index, row in enumerate(find_rows(columns, keys)):
             if row == ABSENT_ROW or columns.states[row] == DELETED:
                 continue
-            if len(payload_prefix) == 0 or has_bytes_at(columns, row, 0, payload_prefix):
+            if len(payload_prefix) == 0 or has_publisher(
+                columns, to_int64(columns.publisher_ids[row]), payload_prefix
+            ):
                 columns.states[row] = DELETED
                 columns.live_count[0] -= 1
                 outcomes[index] = OUTCOME_DELETED
@@ -180,72 +74,161 @@ def delete_rows(segments: list[Columns], keys: bytes, payload_prefix: bytes) -> 
 
 
 @compile_kernel()
-def filter_rows(
-    columns: Columns,
-    span: tuple[int, int],
-    limit: int,
-    max_bytes: int,
-    payload_prefix: bytes,
-    source_field: bytes,
-) -> Rows:
-    """Return the first `limit` live rows in `span` that match. An empty filter matches.
+def _find_publisher_id(columns: Columns, payload_prefix: bytes) -> int:
+    """Return -1 if the segment has no such publisher."""
+    for publisher_id in range(len(columns.template_offsets) - 1):
+        if has_publisher(columns, publisher_id, payload_prefix):
+            return publisher_id
+    return -1
 
-    The result ends early with the row that takes its encoded size to `max_bytes`.
+
+@compile_kernel()
+def filter_rows(
+    columns: Columns, start: int, stop: int, limit: int, payload_prefix: bytes, source_field: bytes
+) -> Rows:
+    """Return the first `limit` live rows from `start` to `stop` that match; b"" matches all.
+
+    Only a 32-bit hash of the source is compared, so the caller must check the payloads.
     """
-    start, stop = span
-    states, fixed_bytes = columns.states, KEY_BYTES + 4 * columns.vectors.shape[1] + 4
-    publisher_hash = hash_field(np.frombuffer(payload_prefix, np.uint8), 0, len(payload_prefix))[0]
-    source_hash = hash_field(np.frombuffer(source_field, np.uint8), 1, len(source_field))[0]
-    publisher_hashes, source_hashes = columns.publisher_hashes, columns.source_hashes
-    rows = np.empty(min(limit, stop - start), np.int64)
-    row_count = byte_count = 0
+    states, publisher_ids, order = columns.states, columns.publisher_ids, columns.source_order
+    publisher_id = _find_publisher_id(columns, payload_prefix) if len(payload_prefix) else 0
+    if publisher_id < 0:
+        stop = start
+    if len(source_field):
+        source_hash = hash_source(source_field)
+        start = _bisect_sources(columns, source_hash, start)
+        stop = _bisect_sources(columns, source_hash, stop)
+    rows, row_count = np.empty(min(limit, stop - start), np.int64), 0
+    for index in range(start, stop):
+        row = to_int64(order[index]) if len(source_field) else index
+        if (len(payload_prefix) == 0 or publisher_ids[row] == publisher_id) and states[row]:
+            rows[row_count] = row
+            row_count += 1
+            if row_count == limit:
+                break
+    return rows[:row_count]
+
+
+@compile_kernel()
+def _bisect_sources(columns: Columns, source_hash: np.uint32, row: int) -> int:
+    """Return the number of entries of `source_order` below (source_hash, row)."""
+    hashes, order = columns.source_hashes, columns.source_order
+    low, high = 0, len(order)
+    while low < high:
+        middle = (low + high) >> 1
+        other_hash = hashes[order[middle]]
+        if other_hash < source_hash or (other_hash == source_hash and order[middle] < row):
+            low = middle + 1
+        else:
+            high = middle
+    return low
+
+
+@compile_kernel()
+def find_source_rows(columns: Columns, source_field: bytes) -> NDArray[np.uint32]:
+    """Return the rows, deleted ones included, whose source has the hash of `source_field`."""
+    source_hash = hash_source(source_field)
+    zero = len(source_field) - len(source_field)  # A literal would compile the callee again.
+    start = _bisect_sources(columns, source_hash, zero)
+    return columns.source_order[start : _bisect_sources(columns, source_hash, len(columns.keys))]
+
+
+@compile_kernel()
+def sample_rows(states: Bytes, start: int, stop: int, step: int) -> Rows:
+    """Return the middle one of each `step` live rows from `start` to `stop`."""
+    rows, row_count = np.empty((stop - start) // step + 1, np.int64), 0
+    remaining_count = step // 2 + 1
     for row in range(start, stop):
-        if states[row] == DELETED or (len(source_field) and source_hashes[row] != source_hash):
-            continue
-        if len(payload_prefix) and not (
-            publisher_hashes[row] == publisher_hash
-            and has_bytes_at(columns, row, 0, payload_prefix)
-        ):
-            continue
-        if len(source_field):
-            position = len(payload_prefix) or find_publisher_end(columns, row)
-            if not has_bytes_at(columns, row, position, source_field):
-                continue
-        rows[row_count] = row
-        row_count += 1
-        byte_count += fixed_bytes + get_payload_length(columns, row)
-        if row_count == limit or byte_count >= max_bytes:
-            break
+        remaining_count -= states[np.uint64(row)] != DELETED
+        if remaining_count == 0:
+            rows[row_count], remaining_count = row, step
+            row_count += 1
     return rows[:row_count]
 
 
 @compile_kernel(nogil=True)
-def read_rows(
-    columns: Columns, rows: Rows, keys: KeyWords, vectors: Vectors, offsets: NDArray[np.uint32]
-) -> Bytes:
-    """Copy `rows` into the columns of a batch, and return its payloads."""
-    offsets[0] = 0
-    for index, row in enumerate(rows):
-        _copy_row(columns.keys, columns.vectors, row, keys, vectors, index)
-        offsets[index + 1] = offsets[index] + get_payload_length(columns, row)
-    payloads = np.empty(offsets[-1], np.uint8)
-    for index, row in enumerate(rows):
-        copy_payload(columns, row, payloads, offsets[index])
-    return payloads
+def merge_rows(
+    segments: list[Columns],
+    rows: Rows,
+    bounds: Rows,
+    limits: tuple[int, int],
+    fixed_bytes: int,
+    positions: Rows,
+) -> Rows:
+    """Write the rank by key of the first rows to `positions`; return where each segment's end.
+
+    `rows[bounds[i] : bounds[i + 1]]` are ascending rows of `segments[i]`. The merge ends when it
+    has reached one of `limits`: a row count, and a size of `fixed_bytes` plus the payload a row.
+    """
+    cursors, first_words = bounds[:-1].copy(), np.empty(len(segments), np.uint64)
+    active = [index for index in range(len(segments)) if bounds[index] < bounds[index + 1]]
+    for index in active:
+        first_words[index] = swap_bytes(segments[index].keys[rows[cursors[index]], 0])
+    row_count = byte_count = 0
+    while active and row_count < limits[0] and byte_count < limits[1]:
+        best, runner_up_word = 0, np.uint64(0xFFFFFFFFFFFFFFFF)
+        for slot in range(1, len(active)):
+            index, other = active[slot], active[best]
+            is_lower = first_words[index] < first_words[other]
+            if first_words[index] == first_words[other]:
+                keys, other_keys = segments[index].keys, segments[other].keys
+                is_lower = (
+                    compare_keys(keys, rows[cursors[index]], other_keys, rows[cursors[other]]) < 0
+                )
+            runner_up_word = min(runner_up_word, max(first_words[index], first_words[other]))
+            best = slot if is_lower else best
+        index = active[best]
+        keys, lengths = segments[index].keys, segments[index].payload_lengths
+        while True:  # Take this segment's rows while their first word decides the order.
+            positions[cursors[index]] = row_count
+            row_count += 1
+            byte_count += fixed_bytes + lengths[rows[cursors[index]]]
+            cursors[index] += 1
+            if cursors[index] == bounds[index + 1]:
+                active.pop(best)
+                break
+            first_words[index] = word = swap_bytes(keys[rows[cursors[index]], 0])
+            if word >= runner_up_word or row_count >= limits[0] or byte_count >= limits[1]:
+                break
+    return cursors
 
 
 @compile_kernel(nogil=True)
-def count_payload_bytes(columns: Columns) -> int:
-    byte_count = 0
-    for row in range(len(columns.keys)):
-        byte_count += get_payload_length(columns, row)
-    return byte_count
+def copy_matrix_rows(
+    source: NDArray[np.uint32], rows: Rows, target: NDArray[np.uint32], positions: Rows
+) -> None:
+    """`target[positions] = source[rows]`, without a temporary copy."""
+    for index, row in enumerate(rows):
+        position = np.uint64(positions[index])
+        for column in range(source.shape[1]):
+            target[position, column] = source[np.uint64(row), column]
 
 
 @compile_kernel()
-def sum_checksums(columns: Columns, start: int, stop: int) -> int:
-    states, checksums = columns.states[start:stop], columns.checksums[start:stop]
+def move_rows(source: Columns, rows: Rows, target: Columns, positions: Rows) -> None:
+    """Make each row that is still live in `source` live at its position in `target` instead."""
+    source_states, target_states, live_count = source.states, target.states, 0
+    for index, row in enumerate(rows):
+        target_states[positions[index]] = source_states[row]
+        live_count += source_states[row] != DELETED
+        source_states[row] = DELETED
+    source.live_count[0] -= live_count
+    target.live_count[0] += live_count
+
+
+@compile_kernel()
+def sum_checksums(states: Bytes, checksums: NDArray[np.uint32]) -> int:
     total = 0
-    for index in range(len(states)):
-        total += checksums[index] * np.int64(states[index] != DELETED)
+    for row in range(len(states)):
+        total += checksums[row] * to_int64(states[row] != DELETED)
     return total
+
+
+@compile_kernel()
+def find_live_span(states: Bytes, start: int, stop: int) -> tuple[int, int]:
+    """Return `start` and `stop` without the deleted rows at either end."""
+    while start < stop and states[start] == DELETED:
+        start += 1
+    while start < stop and states[stop - 1] == DELETED:
+        stop -= 1
+    return start, stop

@@ -1,35 +1,38 @@
 """A segment: rows sorted by key, immutable except that a row can be marked as deleted."""
 
-from collections import deque
-from collections.abc import Iterable, Iterator
+import threading
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from topicring.curve.interval import KEY_BYTES, Interval
-from topicring.index.columns import (
-    DELETED,
-    KEY_WORDS,
-    Bytes,
-    Columns,
-    Rows,
-    append_columns,
-    compute_column_offsets,
-    create_columns,
-    create_columns_list,
-)
-from topicring.index.keys import find_boundary_row
+from topicring.curve.interval import KEY_BYTES, Interval, increment_key
+from topicring.curve.jit import bind_on_first_call
+from topicring.index import columns, keys
+from topicring.index.blocks import Blocks
+from topicring.index.columns import DELETED, KEY_WORDS, Columns, HotArrays, KeyWords, Rows
+from topicring.index.compression import Dictionary
 from topicring.index.memory import allocate_memory
-from topicring.index.rows import read_rows, write_rows
+from topicring.index.rows import copy_matrix_rows, find_live_span
 from topicring.index.search.searcher import SearchSegment
-from topicring.index.search.structure import build_structure, compute_structure_bytes
-from topicring.model.batch import DescriptorBatch
+from topicring.index.search.structure import MAX_HOT_DIMENSIONS, compute_structure_bytes
+from topicring.index.spans import Bytes, Spans
 from topicring.model.filters import IndexKey
-from topicring.model.keys import Keys
 from topicring.model.vectors import Vectors
+from topicring.storage.files import StoredFile
 
-_EXPORT_ROWS = 4096
+# A merge needs about one segment of spare memory and disk, so these bound both.
+MAX_SEGMENT_ROWS = 1 << 19
+MAX_SEGMENT_BYTES = 1 << 29  # Of its rows as a batch encodes them.
+MAX_SEGMENT_VECTOR_BYTES = 64 << 20  # A build holds them in memory, even if they are cold.
+_MAX_READ_BYTES = 2 << 20
+
+_create_columns = bind_on_first_call(columns.create_columns)
+_create_columns_list = bind_on_first_call(columns.create_columns_list)
+_append_columns = bind_on_first_call(columns.append_columns)
+_find_boundary_row = bind_on_first_call(keys.find_boundary_row)
+_find_live_span = bind_on_first_call(find_live_span)
 
 
 def count_fixed_bytes(dimensions: int) -> int:
@@ -37,38 +40,58 @@ def count_fixed_bytes(dimensions: int) -> int:
     return KEY_BYTES + 4 * dimensions + 4
 
 
-class BatchColumns(NamedTuple):
-    """The columns of a batch, as read-only arrays."""
+def are_vectors_cold(dimensions: int) -> bool:
+    return dimensions > MAX_HOT_DIMENSIONS
 
-    keys: Keys
-    vectors: Vectors
-    offsets: NDArray[np.uint32]
-    payloads: Bytes
 
-    @classmethod
-    def view_batch(cls, batch: DescriptorBatch) -> "BatchColumns":
-        payloads = np.frombuffer(batch.payloads, np.uint8)
-        return cls(batch.keys, batch.vectors, batch.offsets, payloads)
+def get_segment_limits(dimensions: int) -> tuple[int, int]:
+    """Return the row count and the encoded size of a full segment."""
+    return min(MAX_SEGMENT_ROWS, MAX_SEGMENT_VECTOR_BYTES // (4 * dimensions)), MAX_SEGMENT_BYTES
 
-    def move_off_heap(self) -> "BatchColumns":
-        """Return a copy in one allocation, which returns to the operating system when freed."""
-        originals: list[NDArray[Any]] = [self.keys, self.vectors, self.offsets, self.payloads]
-        columns = [column.ravel().view(np.uint8) for column in originals]
-        memory = np.concatenate(columns, out=allocate_memory(sum(map(len, columns))))
-        memory.flags.writeable = False
-        copies = np.split(memory, np.cumsum(list(map(len, columns[:-1]))))
-        pairs = zip(copies, originals, strict=True)
-        return BatchColumns(*(copy.view(old.dtype).reshape(old.shape) for copy, old in pairs))
+
+def allocate_array(count: int, dtype: type[np.generic] | np.dtype[Any]) -> NDArray[Any]:
+    """Return zeros, which return to the operating system when freed if they are many."""
+    byte_count = count * np.dtype(dtype).itemsize
+    return allocate_memory(byte_count, byte_count, is_temporary=True).view(dtype)
+
+
+def allocate_search_arrays(row_count: int, dimensions: int) -> tuple[Bytes, KeyWords, Vectors]:
+    """Return the structure, the keys and the hot vectors. A search finds them on few pages."""
+    hot_dimensions = 0 if are_vectors_cold(dimensions) else dimensions
+    vectors_start = compute_structure_bytes(row_count, dimensions)
+    vectors_stop = vectors_start + 4 * hot_dimensions * row_count
+    keys_start = vectors_stop + -vectors_stop % 8
+    memory = allocate_array(keys_start + KEY_BYTES * row_count, np.uint8)
+    return (
+        memory[:vectors_start],
+        memory[keys_start:].view(np.uint64).reshape(row_count, KEY_WORDS),
+        memory[vectors_start:vectors_stop].view(np.float32).reshape(row_count, hot_dimensions),
+    )
+
+
+class ColdPart(NamedTuple):
+    """A segment replaces its cold part once, when its file has been written."""
+
+    payloads: Blocks
+    vectors: Blocks | None  # None if they are hot.
+    file: StoredFile | None
 
 
 class Segment:
+    """Any thread may read its immutable data. Only the table's thread uses `states`."""
+
     __slots__ = (
-        "_dense_bytes",
         "_live_count",
-        "_record_bytes",
+        "_live_span",
+        "arrays",
+        "cold",
         "columns",
+        "dictionary",
         "dimensions",
+        "encoded_bytes",
         "field_indexes",
+        "file_lock",
+        "hot_bytes",
         "missing_fields",
         "payload_bytes",
         "search_segment",
@@ -76,62 +99,65 @@ class Segment:
         "unindexed_work",
     )
 
-    def __init__(self, row_count: int, dimensions: int, payload_bytes: int) -> None:
-        """Allocate a segment. The caller writes its rows and then calls `build_tree`."""
-        structure_bytes = compute_structure_bytes(row_count, dimensions)
-        offsets = compute_column_offsets(row_count, dimensions, payload_bytes, structure_bytes)
-        memory = allocate_memory(offsets.item(-1), offsets.item(-2), is_temporary=True)
+    def __init__(
+        self,
+        dimensions: int,
+        arrays: HotArrays,
+        structure: Bytes,
+        states: Bytes,
+        cold: ColdPart,
+        dictionary: Dictionary | None,
+    ) -> None:
         self.dimensions = dimensions
+        self.arrays = arrays
+        self.states = states
+        self.cold = cold
+        self.dictionary = dictionary  # None if the cold payloads are uncompressed.
+        self.file_lock = threading.Lock()  # Held while its file is written.
         self.field_indexes: dict[IndexKey, Any] = {}  # See `index.field_index`.
         # The work of the searches that lacked an index, and the fields that the last one lacked.
         self.unindexed_work = 0
         self.missing_fields: tuple[IndexKey, ...] = ()
-        self.payload_bytes = payload_bytes  # Uncompressed, deleted rows included.
-        self.states: Bytes = np.zeros(row_count, np.uint8)
-        self._live_count = np.array([row_count], np.int64)
-        self._dense_bytes = offsets.item(-2)
-        # A view of the last record offset, which is set once the rows are written.
-        self._record_bytes = memory[offsets[-3] : offsets[-2]].view(np.uint32)[row_count:][:1]
-        self.columns = create_columns(memory, offsets, dimensions, self.states, self._live_count)
-        keys = np.ndarray((row_count, KEY_WORDS), np.uint64, memory, offsets.item(2))
-        vectors = np.ndarray((row_count, dimensions), np.float32, memory, offsets.item(1))
-        keys.flags.writeable = vectors.flags.writeable = False
-        self.search_segment = SearchSegment(memory[:structure_bytes], keys, vectors, self.states)
-
-    @classmethod
-    def from_parts(cls, parts: deque[BatchColumns], bounds: tuple[float, float]) -> "Segment":
-        """Consume `parts`, whose keys ascend. Each is freed as soon as it has been copied."""
-        row_count = sum(len(part.keys) for part in parts)
-        payload_bytes = sum(len(part.payloads) for part in parts)
-        segment, first_row = cls(row_count, parts[0].vectors.shape[1], payload_bytes), 0
-        while parts:
-            write_rows(segment.columns, first_row, *parts[0], bounds)
-            first_row += len(parts.popleft().keys)
-        segment.build_tree()
-        return segment
-
-    def build_tree(self) -> None:
-        build_structure(self.search_segment.vectors, self.search_segment.structure)
+        # These include the deleted rows.
+        self.payload_bytes = int(arrays.payload_lengths.sum())
+        self.encoded_bytes = len(states) * count_fixed_bytes(dimensions) + self.payload_bytes
+        self.hot_bytes = sum(array.nbytes for array in (*arrays, structure, states))
+        self._live_count = np.array([np.count_nonzero(states)], np.int64)
+        self._live_span = 0, len(states)  # No row outside it will be live.
+        self.columns = _create_columns(arrays, states, self._live_count)
+        self.search_segment = SearchSegment(structure, arrays.keys, arrays.vectors, states)
 
     @property
     def live_count(self) -> int:
         return self._live_count.item()
 
-    def estimate_live_bytes(self) -> tuple[int, int]:
-        """Return the live rows' size when encoded, and in memory, if they are of average size."""
-        row_count, live_count = len(self.states), self.live_count
-        encoded_bytes = row_count * count_fixed_bytes(self.dimensions) + self.payload_bytes
-        memory_bytes = self._dense_bytes + self._record_bytes.item()
-        return encoded_bytes * live_count // row_count, memory_bytes * live_count // row_count
+    @property
+    def cold_bytes(self) -> int:
+        vector_bytes = 0 if self.cold.vectors is None else 4 * self.dimensions * len(self.states)
+        return int(self.arrays.cold_offsets[-1]) + vector_bytes
 
-    def update_live_count(self) -> None:
-        self._live_count[0] = np.count_nonzero(self.states)
+    @property
+    def is_resident(self) -> bool:
+        """Whether no read of it needs the disk now."""
+        return self.cold.file is None or not self.cold_bytes
+
+    def scale_to_live_rows(self, byte_count: int) -> int:
+        """Return the live rows' share of `byte_count`, if they are of average size."""
+        return byte_count * self.live_count // len(self.states)
+
+    def get_key(self, row: int) -> bytes:
+        return self.arrays.keys.data[row : row + 1].tobytes()
+
+    def find_live_interval(self) -> Interval:
+        """Return the smallest interval with all live rows, of which there must be one."""
+        start, stop = self._live_span = _find_live_span(self.states, *self._live_span)
+        return Interval(self.get_key(start), increment_key(self.get_key(stop - 1)))
 
     def find_span(self, interval: Interval) -> slice:
         """Return the rows whose keys are in `interval`."""
+        keys = self.arrays.keys
         return slice(
-            find_boundary_row(self.search_segment.keys, interval.start),
-            find_boundary_row(self.search_segment.keys, interval.end),
+            _find_boundary_row(keys, interval.start), _find_boundary_row(keys, interval.end)
         )
 
     def count_rows(self, interval: Interval) -> int:
@@ -142,25 +168,50 @@ class Segment:
         self._live_count[0] -= self.count_rows(interval)
         self.states[self.find_span(interval)] = DELETED
 
-    def read_rows(self, rows: Rows) -> DescriptorBatch:
-        keys = np.empty((len(rows), KEY_BYTES), np.uint8)
-        vectors = np.empty((len(rows), self.dimensions), np.float32)
-        offsets = np.empty(len(rows) + 1, np.uint32)
-        payloads = read_rows(self.columns, rows, keys.view(np.uint64), vectors, offsets)
-        return DescriptorBatch.from_arrays(keys, vectors, offsets, payloads.tobytes())
+    def read_cold_payload(self, start: int, stop: int, may_block: bool) -> bytes | memoryview:
+        """Return the payload whose record has that span in the cold part."""
+        record = self.cold.payloads.read_span(start, stop, may_block)
+        return self.dictionary.get_decompressor().decompress(record) if self.dictionary else record
 
-    def export_batches(self, states: Bytes, max_bytes: int) -> Iterator[DescriptorBatch]:
-        """Yield the rows that are live in `states`, an earlier copy of this segment's states."""
-        mean_row_bytes = count_fixed_bytes(self.dimensions) + self.payload_bytes // len(states)
-        step = max(1, min(_EXPORT_ROWS, max_bytes * 7 // 8 // mean_row_bytes))
-        for start in range(0, len(states), step):
-            rows = start + np.flatnonzero(states[start : start + step])
-            yield from self.read_rows(rows).split(max_bytes)
+    def read_cold_records(self, rows: Rows, may_block: bool = True) -> Spans:
+        """Return the stored form of the payloads of one or more ascending cold `rows`."""
+        indices, offsets = self.arrays.locations[rows], self.arrays.cold_offsets
+        starts = offsets[indices].astype(np.int64)
+        return self.cold.payloads.read_spans(starts, offsets[indices + 1] - starts, may_block)
+
+    def read_cold_payloads(self, rows: Rows, may_block: bool = True) -> Spans:
+        """Like `read_cold_records`, and decompress them."""
+        records = self.read_cold_records(rows, may_block)
+        if self.dictionary is None:
+            return records
+        lengths = self.arrays.payload_lengths[rows].astype(np.int64)
+        return self.dictionary.decompress_frames(records, lengths)
+
+    def read_vectors(self, rows: Rows) -> Vectors:
+        """Return the vectors of distinct `rows`, in any order. This blocks if they are cold."""
+        vectors, order = np.empty((len(rows), self.dimensions), np.float32), rows.argsort()
+        self.copy_vectors(rows[order], vectors, order)
+        return vectors
+
+    def copy_vectors(
+        self, rows: Rows, target: Vectors, positions: Rows, may_block: bool = True
+    ) -> None:
+        """Write the vector of each of the ascending `rows` at its position in `target`."""
+        blocks, vector_bytes = self.cold.vectors, 4 * self.dimensions
+        if blocks is None:
+            vectors = self.arrays.vectors.view(np.uint32)
+            copy_matrix_rows(vectors, rows, target.view(np.uint32), positions)
+            return
+        step, data = _MAX_READ_BYTES // vector_bytes, target.reshape(-1).view(np.uint8)
+        for first in range(0, len(rows), step):
+            starts = rows[first : first + step] * vector_bytes
+            spans = blocks.read_spans(starts, np.full(len(starts), vector_bytes), may_block)
+            spans.copy_to(data, positions[first : first + step] * vector_bytes)
 
 
 def list_columns(segments: Iterable[Segment]) -> list[Columns]:
     """Return the segments' columns as a typed list, for use by kernels only."""
-    columns = create_columns_list()
+    typed_list = _create_columns_list()
     for segment in segments:
-        append_columns(columns, segment.columns)
-    return columns
+        _append_columns(typed_list, segment.columns)
+    return typed_list

@@ -1,145 +1,199 @@
-"""A replica's descriptors in memory, with exact nearest-neighbour search."""
+"""A replica's descriptors, with exact nearest-neighbour search."""
 
 import bisect
 import functools
+import itertools
 import math
+import struct
 import sys
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 
-from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
+from topicring.curve.interval import KEY_SPACE, Interval, increment_key
 from topicring.curve.jit import bind_kernel
-from topicring.index.buffer import WriteBuffer
+from topicring.index.buffer import MAX_SEARCHED_ROWS, WriteBuffer
+from topicring.index.building import MAX_RESIDENT_BYTES, build_segment
+from topicring.index.capture import Span, TableCapture, open_segments
 from topicring.index.columns import OUTSIDE_BOUNDS
-from topicring.index.compaction import (
-    BUSY_POLICY,
-    IDLE_POLICY,
-    MAX_SEGMENT_PAYLOAD_BYTES,
-    Compaction,
-    choose_sources,
-)
-from topicring.index.field_index import is_indexing_due, warm_up_field_index
-from topicring.index.hits import encode_hits
-from topicring.index.keys import ABSENT_ROW, find_rows
-from topicring.index.publishers import Span, count_publisher, count_publishers
+from topicring.index.compaction import Compaction
+from topicring.index.field_index import is_indexing_due
+from topicring.index.hits import PendingHits, encode_hits
+from topicring.index.merge_policy import BULK_POLICY, MergePolicy, plan_merge
+from topicring.index.row_selection import MAX_CACHED_READ_COUNT, RowSelection
 from topicring.index.rows import (
-    OUTCOME_DELETED,
-    OUTCOME_FORBIDDEN,
+    ABSENT_ROW,
     delete_rows,
     filter_rows,
+    find_rows,
+    sample_rows,
     sum_checksums,
 )
+from topicring.index.scan_page import ScanPage
 from topicring.index.search.distance import is_any_within
-from topicring.index.search.searcher import Searcher
-from topicring.index.segment import BatchColumns, Segment, count_fixed_bytes, list_columns
-from topicring.index.view import HITS_DECODER, FilteredHits, TableView, warm_up_view
-from topicring.model.batch import DescriptorBatch, build_batch
+from topicring.index.search.searcher import HIT_DTYPE, Searcher
+from topicring.index.segment import Segment, are_vectors_cold, get_segment_limits, list_columns
+from topicring.index.view import FilteredHits, TableView
+from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import encode_payload_prefix, encode_source_field
-from topicring.model.keys import are_keys_ascending, count_keys, sort_unique_keys
+from topicring.model.keys import are_keys_ascending, count_keys, split_keys
 from topicring.model.manifest import Manifest
 from topicring.model.query import Query
-from topicring.model.vectors import Vectors
+from topicring.protocol.replica_messages import HITS_DECODER, RawHit
+from topicring.storage.files import Content, FileStore
 
-CAPTURE_BATCH_BYTES = 1 << 20
 MAX_SEARCH_HITS = 1 << 20  # Bounds the memory of one search.
+# Merges usually keep the payloads in memory far below this.
+MAX_RESIDENT_COLD_BYTES = 8 * MAX_RESIDENT_BYTES
 # A flush itself merges segments below this size: that costs less than a switch of threads.
 _INLINE_MERGE_ROWS = 128
+# Of a merge's temporary arrays, for each row.
+_MERGE_SCRATCH_BYTES = 64
 
-__all__ = ["HITS_DECODER", "DescriptorTable", "warm_up_kernels"]
+_HIT_BYTES = HIT_DTYPE.itemsize
+_unpack_distance = struct.Struct("d").unpack_from
+
+
+class TableSizes(NamedTuple):
+    """The first three count only live rows, as if those were of their segment's average size."""
+
+    encoded_bytes: int  # As batches.
+    memory_bytes: int  # Once every segment has a file.
+    stored_bytes: int  # Likewise.
+    unpersisted_bytes: int  # What `TableCapture.persist` would write now.
+    # What the largest merge needs beyond the table's own.
+    merge_memory_bytes: int
+    merge_disk_bytes: int
 
 
 class DescriptorTable:
     """Segments in which each key has at most one live row, and a write buffer.
 
-    A read that a buffered row could affect first flushes the buffer into a segment.
+    A read that a buffered row could affect first flushes the buffer into a segment. No method waits
+    for the disk unless it says so: a read returns something immutable, which any thread completes.
 
     Only one thread may use a table. No result depends on how the rows are divided into segments.
     """
 
-    def __init__(self, manifest: Manifest) -> None:
+    def __init__(self, manifest: Manifest, segments: Iterable[Segment] = ()) -> None:
+        self.is_searched = False  # Since the last flush. It keeps the buffer small.
         self._dimensions = manifest.dimensions
         self._bounds = manifest.bounds
         self._is_cosine = manifest.metric == "cosine"
         self._compaction: Compaction | None = None
         self._buffer = WriteBuffer()
-        self.unsearched_bytes = 0  # See `WriteBuffer.add_batch`.
-        self._set_segments([])
-        self._delete_rows, self._is_any_within, self._encode_hits = _bind_kernels()
+        self._set_segments(list(segments))
+        self._delete_rows, self._is_any_within = _bind_kernels()
 
     @classmethod
-    def from_chunks(cls, manifest: Manifest, chunks: Iterable[bytes]) -> "DescriptorTable":
-        """Return a table of the encoded batches that `capture_chunks` yielded.
+    def open(cls, manifest: Manifest, content: Content) -> "DescriptorTable":
+        """Return the table that `TableCapture.persist` stored. This blocks, and writes nothing.
 
-        Each run of ascending keys becomes one segment, so no row is indexed or held twice.
+        Raises `CorruptDataError` if a chunk or a hot part is damaged.
+        """
+        return cls(manifest, open_segments(content, manifest.dimensions))
+
+    @classmethod
+    def from_batches(
+        cls, manifest: Manifest, encoded_batches: Iterable[bytes], store: FileStore | None = None
+    ) -> "DescriptorTable":
+        """Return a table of the stream of `TableCapture.export_batches`, or raise ValueError.
+
+        Each run of ascending keys becomes a few segments, so no row is indexed twice. Large cold
+        parts go to `store` as they arrive, and this then blocks.
         """
         table = cls(manifest)
-        run: deque[BatchColumns] = deque()
-        last_key, payload_bytes = b"", 0
-        for data in chunks:
-            batch = DescriptorBatch.decode(data, manifest.dimensions)
-            if not len(batch):
+        numbered = table._number_runs(encoded_batches)
+        for _, run in itertools.groupby(numbered, key=lambda item: item[0]):
+            table._add_segment(build_segment((batch for _, batch in run), manifest.bounds, store))
+        return table
+
+    def _number_runs(
+        self, encoded_batches: Iterable[bytes]
+    ) -> Iterator[tuple[int, DescriptorBatch]]:
+        """Yield each batch with the number of its segment."""
+        max_rows, max_bytes = get_segment_limits(self._dimensions)
+        number, last_key, row_count, byte_count = 0, b"", 0, 0
+        for data in encoded_batches:
+            if not len(batch := DescriptorBatch.decode(data, self._dimensions)):
                 continue
             if not are_keys_ascending(batch.key_data):
                 raise ValueError("batch.keys must be strictly ascending")
-            payload_bytes += len(batch.payloads)
-            if run and (batch.get_key(0) <= last_key or payload_bytes > MAX_SEGMENT_PAYLOAD_BYTES):
-                table._add_segment(Segment.from_parts(run, manifest.bounds))
-                payload_bytes = len(batch.payloads)
-            table._delete_rows(table._columns, batch.key_data, b"")
-            run.append(BatchColumns.view_batch(batch).move_off_heap())
+            row_count, byte_count = row_count + len(batch), byte_count + batch.byte_count
+            if batch.get_key(0) <= last_key or row_count > max_rows or byte_count > max_bytes:
+                number, row_count, byte_count = number + 1, len(batch), batch.byte_count
+            yield number, batch
+            # The previous segment is in the table by now, and this batch's is not.
+            self._delete_rows(self._columns, batch.key_data, b"")
             last_key = batch.get_key(-1)
-        if run:
-            table._add_segment(Segment.from_parts(run, manifest.bounds))
-        table._set_segments(table._segments)
-        return table
 
     @property
     def row_count(self) -> int:
-        """An estimate that flushes nothing: a buffered batch counts even if it replaces rows."""
-        buffered_count = len(self._buffer.rows) + sum(map(len, self._buffer.batches))
-        return buffered_count + sum(segment.live_count for segment in self._segments)
+        return len(self._buffer.live_rows) + sum(segment.live_count for segment in self._segments)
 
-    def estimate_bytes(self) -> tuple[int, int]:
-        """Return the rows' size when encoded, and in memory. Like `row_count`, flushes nothing."""
-        buffered_bytes = sum(batch.byte_count for batch in self._buffer.list_contents())
-        sizes = [segment.estimate_live_bytes() for segment in self._segments]
-        return (
-            buffered_bytes + sum(encoded_bytes for encoded_bytes, _ in sizes),
-            buffered_bytes + sum(memory_bytes for _, memory_bytes in sizes),
-        )
+    @property
+    def needs_checkpoint(self) -> bool:
+        """Whether too many payloads are in memory because their segments have no file."""
+        resident_bytes = sum(each.cold_bytes for each in self._segments if each.cold.file is None)
+        return resident_bytes > MAX_RESIDENT_COLD_BYTES
+
+    def estimate_sizes(self) -> TableSizes:
+        buffer = self._buffer
+        buffered_bytes = buffer.byte_count * len(buffer.live_rows) // max(buffer.row_count, 1)
+        encoded = memory = stored = unpersisted = buffered_bytes
+        for segment in self._segments:
+            file_bytes = segment.hot_bytes + segment.cold_bytes
+            encoded += segment.scale_to_live_rows(segment.encoded_bytes)
+            memory += segment.scale_to_live_rows(segment.hot_bytes)
+            stored += segment.scale_to_live_rows(file_bytes)
+            unpersisted += file_bytes if segment.cold.file is None else 0
+        max_rows, max_bytes = get_segment_limits(self._dimensions)
+        row_count = self.row_count
+        share = 1 / max(1, row_count / max_rows, encoded / max_bytes)
+        is_wide = are_vectors_cold(self._dimensions)
+        scratch = row_count * (_MERGE_SCRATCH_BYTES + is_wide * 4 * self._dimensions)
+        merge_sizes = int(share * (memory + scratch)), int(share * stored)
+        return TableSizes(encoded, memory, stored, unpersisted, *merge_sizes)
 
     def upsert(self, batch: DescriptorBatch) -> None:
         """Insert or replace the rows of `batch`, whose keys are strictly ascending."""
         if batch.dimensions != self._dimensions:
             raise ValueError(f"batch.dimensions must be {self._dimensions}, got {batch.dimensions}")
-        keys = batch.key_data
-        if len(keys) == KEY_BYTES and not self._buffer.batches:
+        if not are_keys_ascending(keys := batch.key_data):
+            raise ValueError("batch.keys must be strictly ascending")
+        if keys:
             self._delete_rows(self._columns, keys, b"")
-            self._buffer.add_row(batch)
-        elif keys:
-            if not are_keys_ascending(keys):
-                raise ValueError("batch.keys must be strictly ascending")
-            self._buffer.add_batch(batch, self.unsearched_bytes)
-            self.unsearched_bytes += batch.byte_count
-        if self._buffer.is_full:
-            self._flush_buffer()
+            self._buffer.add_batch(batch)
+            if self._buffer.is_full(self.is_searched):
+                self._flush_buffer()
+
+    def upsert_table(self, other: "DescriptorTable") -> None:
+        """Insert or replace the rows of `other` by taking its segments, which leaves it empty."""
+        self._flush_buffer()
+        other._flush_buffer()
+        segments = [segment for segment in other._segments if segment.live_count]
+        other._set_segments([])
+        for segment in segments:
+            if self.count_rows(segment.find_live_interval()):
+                keys = segment.arrays.keys[np.flatnonzero(segment.states)]
+                self._delete_rows(self._columns, keys.tobytes(), b"")
+        self._set_segments(self._segments + segments)
 
     def delete(self, keys: bytes, publisher: str | None) -> bytes:
         """Delete `publisher`'s rows among the concatenated `keys`, or anyone's if it is None.
 
         Return for each key 0 (deleted), 1 (absent) or 2 (another publisher's, and kept).
         """
+        count_keys(keys)
         prefix = b"" if publisher is None else encode_payload_prefix(publisher)
-        if count_keys(keys) > 1 or self._buffer.batches:
-            self._flush_buffer()
-        elif (row := self._buffer.rows.get(keys)) is not None:
-            if not row.payloads.startswith(prefix):
-                return OUTCOME_FORBIDDEN.to_bytes()
-            self._buffer.remove_row(keys)
-            return OUTCOME_DELETED.to_bytes()
-        return self._delete_rows(self._columns, keys, prefix)
+        outcomes, buffer = self._delete_rows(self._columns, keys, prefix), self._buffer
+        if not self._is_any_buffered(keys):
+            return outcomes
+        return bytes(
+            buffer.delete_row(key, prefix) if key in buffer.live_rows else outcome
+            for key, outcome in zip(split_keys(keys), outcomes, strict=True)
+        )
 
     def delete_interval(self, interval: Interval) -> None:
         self._flush_buffer()
@@ -149,35 +203,49 @@ class DescriptorTable:
 
     def search(
         self, vector: bytes, k: int, radius: float, interval: Interval
-    ) -> list[tuple[float, bytes, bytes]]:
+    ) -> list[RawHit] | PendingHits:
         """Return the `k` lowest (distance, key, payload) in `interval` and within `radius`."""
-        self._check_vector(vector)
-        if not 1 <= k <= MAX_SEARCH_HITS:
+        if len(vector) != 4 * self._dimensions or not 1 <= k <= MAX_SEARCH_HITS:
+            self._check_vector(vector)
             raise ValueError(f"k must be in 1..{MAX_SEARCH_HITS}, got {k}")
-        self.unsearched_bytes = 0
-        if self._buffer.batches:
+        buffer = self._buffer
+        if buffer.row_count > MAX_SEARCHED_ROWS:
             self._flush_buffer()
+            buffer = self._buffer
+        self.is_searched = True
         rows = self._searcher.find_nearest_rows(vector, k, radius, interval)
-        hits = [] if rows is None else HITS_DECODER.decode(self._encode_hits(self._columns, rows))
-        final_radius = hits[-1][0] if len(hits) == k else radius
-        if self._buffer.rows and self._is_any_within(
-            vector, self._buffer.vector_data, final_radius, self._is_cosine
-        ):
-            self._flush_buffer()
-            return self.search(vector, k, final_radius, interval)
-        return hits
+        if buffer.row_count:
+            if rows is not None and len(rows) == k * _HIT_BYTES:
+                (radius,) = _unpack_distance(rows, -_HIT_BYTES)
+            if self._is_any_within(vector, buffer.vector_data, radius, self._is_cosine):
+                self._flush_buffer()
+                return self.search(vector, k, radius, interval)
+        if rows is None:
+            return []
+        encoded, gaps = encode_hits(self._columns, rows)
+        if not gaps:
+            return HITS_DECODER.decode(encoded)
+        pending = PendingHits(self._segments, encoded, gaps)
+        if pending.missing_count > MAX_CACHED_READ_COUNT or not pending.try_load():
+            return pending
+        return pending.hits
+
+    def find_radius(self, vector: bytes, k: int, interval: Interval) -> float:
+        """Return the distance of the last hit of a search, or infinity. This reads no payload."""
+        self._check_vector(vector)
+        self._flush_buffer()
+        rows = self._searcher.find_nearest_rows(vector, k, math.inf, interval)
+        return math.inf if rows is None else _unpack_distance(rows, -_HIT_BYTES)[0]
 
     def try_search(self, query: Query, interval: Interval, max_work: int) -> FilteredHits | None:
-        """Like `search`, with options. Return None if that takes more than `max_work`."""
-        if self._buffer.batches:
+        """Like `search`, with options. Return None if that needs the disk, or over `max_work`."""
+        if self._buffer.row_count > MAX_SEARCHED_ROWS:
             self._flush_buffer()
-        filtered_hits = self._create_view(is_frozen=False).try_search(query, interval, max_work)
-        if filtered_hits and self.is_any_within(
-            query.vector, self._buffer.vector_data, filtered_hits.radius
-        ):
+        result = self._create_view(is_frozen=False).try_search(query, interval, max_work)
+        if result and self.is_any_within(query.vector, self._buffer.vector_data, result.radius):
             self._flush_buffer()
             return self.try_search(query, interval, max_work)
-        return filtered_hits
+        return result
 
     def freeze_view(self) -> TableView:
         """Capture the rows now. Any thread may then search them."""
@@ -189,16 +257,52 @@ class DescriptorTable:
         self._check_vector(vector)
         return self._is_any_within(vector, vector_data, radius, self._is_cosine)
 
-    def get_rows(self, keys: bytes) -> DescriptorBatch:
+    def select_keys(self, keys: bytes) -> RowSelection:
         """Return the rows of those concatenated `keys` that are present, in key order."""
-        key_count = count_keys(keys)
-        self._flush_buffer()
-        batches = []
+        count_keys(keys)
+        if self._is_any_buffered(keys):
+            self._flush_buffer()
+        sources = []
         for segment in self._segments:
             rows = find_rows(segment.columns, keys)
             if len(rows := rows[rows != ABSENT_ROW]):
-                batches.append(segment.read_rows(rows))
-        return self._merge_batches(batches, key_count)
+                sources.append((segment, np.unique(rows)))
+        return RowSelection.merge(self._dimensions, sources)
+
+    def get_rows(self, keys: bytes) -> DescriptorBatch:
+        """Read the rows of `select_keys`. This blocks."""
+        return self.select_keys(keys).read_batch()
+
+    def select_page(
+        self,
+        interval: Interval,
+        limit: int,
+        publisher: str | None = None,
+        source: str | None = None,
+        max_bytes: int = sys.maxsize,
+    ) -> ScanPage:
+        """Return the first rows in `interval` that match the filters, in key order.
+
+        The page ends at `limit` rows, or with the row that takes its size to `max_bytes`.
+        """
+        if limit < 1:
+            raise ValueError(f"limit must be at least 1, got {limit}")
+        prefix = b"" if publisher is None else encode_payload_prefix(publisher)
+        source_field = b"" if source is None else encode_source_field(source)
+        if self._buffer.may_contain(source_field or prefix):
+            self._flush_buffer()
+        sources, limit = [], min(limit, sys.maxsize)
+        for segment in self._segments:
+            span = segment.find_span(interval)
+            rows = filter_rows(segment.columns, span.start, span.stop, limit, prefix, source_field)
+            sources.append((segment, rows))
+        selection, end = (
+            RowSelection.merge(self._dimensions, sources, limit, max_bytes),
+            interval.end,
+        )
+        if len(selection) == limit or len(selection) < sum(len(rows) for _, rows in sources):
+            end = increment_key(selection.get_last_key())
+        return ScanPage(selection, end, source_field)
 
     def scan(
         self,
@@ -208,74 +312,45 @@ class DescriptorTable:
         source: str | None = None,
         max_bytes: int = sys.maxsize,
     ) -> DescriptorBatch:
-        """Return the first `limit` rows in `interval` that match the filters, in key order.
+        """Read the rows of `select_page`. This blocks."""
+        return self.select_page(interval, limit, publisher, source, max_bytes).read_batch()
 
-        A result whose `byte_count` is at least `max_bytes` may end early, as one at `limit` does.
-        """
-        if limit < 1:
-            raise ValueError(f"limit must be at least 1, got {limit}")
-        prefix = b"" if publisher is None else encode_payload_prefix(publisher)
-        source_field = b"" if source is None else encode_source_field(source)
+    def list_digests(
+        self, interval: Interval, publisher: str | None, limit: int
+    ) -> tuple[bytes, bytes]:
+        """Return the keys of a page of rows, and the little-endian XXH3-64 of their payloads."""
+        rows = self.select_page(interval, limit, publisher).rows
+        return rows.gather_key_data(), rows.gather_digests().tobytes()
+
+    def sample_rows(self, interval: Interval, count: int) -> RowSelection:
+        """Return about `count` rows of `interval`, at equal steps through each segment's keys."""
         self._flush_buffer()
-        matches = DescriptorBatch.create_empty(self._dimensions)
+        step, sources = max(1, round(self.count_rows(interval) / count)), []
         for segment in self._segments:
             span = segment.find_span(interval)
-            row_limit = min(limit, len(segment.states))
-            rows = filter_rows(
-                segment.columns, (span.start, span.stop), row_limit, max_bytes, prefix, source_field
-            )
-            if not len(rows):
-                continue
-            matches = self._merge_batches([matches, segment.read_rows(rows)], limit)
-            if matches.byte_count > max_bytes:
-                fixed_bytes = count_fixed_bytes(self._dimensions) * np.arange(len(matches) + 1)
-                row_count = (matches.offsets + fixed_bytes).searchsorted(max_bytes)
-                matches = matches.slice(0, int(row_count))
-            # The other segments matter only below the last match.
-            if len(matches) == limit or matches.byte_count >= max_bytes:
-                if matches.get_key(-1) == interval.start:
-                    break
-                interval = Interval(interval.start, matches.get_key(-1))
-        return matches
+            sources.append((segment, sample_rows(segment.states, span.start, span.stop, step)))
+        return RowSelection.merge(self._dimensions, sources)
 
-    def sample_vectors(self, count: int) -> Vectors:
-        """Return about `count` vectors, at equal steps through each segment's keys."""
-        self._flush_buffer()
-        step = max(1, round(self.row_count / count))
-        batches = [
-            segment.read_rows(np.flatnonzero(segment.states)[::step].copy())
-            for segment in self._segments
-        ]
-        return DescriptorBatch.concatenate(batches, self._dimensions).vectors.copy()
-
-    def sample_rows(self, interval: Interval, count: int) -> DescriptorBatch:
-        """Return about `count` rows of `interval`, at equal steps through its keys, in order."""
-        self._flush_buffer()
-        step = max(1, self.count_rows(interval) // count)
-        batches = []
-        for segment in self._segments:
-            span = segment.find_span(interval)
-            rows = span.start + np.flatnonzero(segment.states[span])[step // 2 :: step]
-            batches.append(segment.read_rows(rows))
-        return self._merge_batches(batches, sum(map(len, batches)))
+    def sample_row_bytes(self, interval: Interval, count: int) -> list[int]:
+        """Return the encoded sizes of the rows of `sample_rows`."""
+        sizes: list[int] = self.sample_rows(interval, count).gather_row_bytes().tolist()
+        return sizes
 
     def count_rows(self, interval: Interval) -> int:
-        if self._buffer.batches:
+        if self._buffer.row_count > MAX_SEARCHED_ROWS:
             self._flush_buffer()
-        buffered_count = sum(key in interval for key in self._buffer.rows)
+        start, end = interval.start, interval.end
+        buffered_count = sum([start <= key < end for key in self._buffer.live_rows])
         return buffered_count + sum(segment.count_rows(interval) for segment in self._segments)
-
-    def capture_spans(self, interval: Interval) -> list[Span]:
-        """Capture the rows in `interval` now. Any thread may then count them."""
-        self._flush_buffer()
-        slices = [(segment, segment.find_span(interval)) for segment in self._segments]
-        return [Span(segment, rows.start, segment.states[rows].copy()) for segment, rows in slices]
 
     def count_outside_bounds(self, interval: Interval) -> int:
         """Return the number of rows with a coordinate below or above the manifest's bounds."""
-        low, high = self._bounds
-        coordinates = np.frombuffer(self._buffer.vector_data, np.float32).astype(np.float64)
-        if self._buffer.batches or np.count_nonzero((coordinates < low) | (coordinates > high)):
+        (low, high), buffer = self._bounds, self._buffer
+        coordinates = np.frombuffer(buffer.vector_data, np.float32).astype(np.float64)
+        if (
+            buffer.row_count > MAX_SEARCHED_ROWS
+            or ((coordinates < low) | (coordinates > high)).any()
+        ):
             self._flush_buffer()
         return sum(
             int(np.count_nonzero(segment.states[segment.find_span(interval)] == OUTSIDE_BOUNDS))
@@ -288,7 +363,7 @@ class DescriptorTable:
         checksum = 0
         for segment in self._segments:
             span = segment.find_span(interval)
-            checksum += sum_checksums(segment.columns, span.start, span.stop)
+            checksum += sum_checksums(segment.states[span], segment.arrays.checksums[span])
         return checksum
 
     def get_key_at_rank(self, interval: Interval, rank: int) -> bytes:
@@ -301,103 +376,107 @@ class DescriptorTable:
             f"rank must be below {self.count_rows(interval)} and not negative, got {rank}"
         )
 
-    def capture_chunks(self) -> Iterator[bytes]:
-        """Capture the rows now. Any thread may then iterate over them, as encoded batches."""
+    def capture(self, interval: Interval = KEY_SPACE) -> TableCapture:
+        """Capture the rows in `interval` now, by copying a byte for each."""
         self._flush_buffer()
-        captured = [(segment, segment.states.copy()) for segment in self._segments]
-        return (
-            batch.encode()
-            for segment, states in captured
-            for batch in segment.export_batches(states, CAPTURE_BATCH_BYTES)
-        )
+        return TableCapture([Span.capture(segment, interval) for segment in self._segments])
 
-    def plan_compaction(self, is_idle: bool) -> Compaction | None:
+    def plan_compaction(self, policy: MergePolicy) -> Compaction | None:
         """Return the merge that is due, or None; always None until the last one is finished."""
         if self._compaction is not None:
             return None
-        if is_idle and self._buffer.batches:
+        if policy is not BULK_POLICY and self._buffer.row_count > MAX_SEARCHED_ROWS:
             self._flush_buffer()
-        if sources := choose_sources(self._segments, IDLE_POLICY if is_idle else BUSY_POLICY):
-            self._compaction = Compaction(sources)
+        if not all(segment.live_count for segment in self._segments):
+            self._set_segments(self._segments)
+        if plan := plan_merge(self._segments, policy):
+            # The largest source's dictionary saves the most recompression.
+            owners = [*sorted(plan.sources, key=lambda each: -each.cold_bytes), *self._segments]
+            dictionaries = dict.fromkeys(each.dictionary for each in owners if each.dictionary)
+            self._compaction = Compaction(plan, list(dictionaries))
         return self._compaction
 
-    def finish_compaction(self, compaction: Compaction) -> None:
-        """Install the result of `compaction`, or abandon it if its `run` has not completed."""
+    def finish_compaction(self, compaction: Compaction) -> int:
+        """Install the result of `compaction`, or abandon it if its `run` has not completed.
+
+        Return the size of the files that the table has stopped using.
+        """
         if compaction is not self._compaction:
             raise ValueError("compaction is not the one that this table has in progress")
         self._compaction = None
-        self._set_segments(compaction.replace_sources(self._segments))
+        self._install_compaction(compaction)
+        files = [source.cold.file for source in compaction.sources if not source.live_count]
+        return sum(file.ref.byte_count for file in files if file)
 
     def list_segments_to_index(self) -> list[Segment]:
         """Return the segments for `build_missing_indexes`."""
         return list(filter(is_indexing_due, self._segments))
 
     def _create_view(self, *, is_frozen: bool) -> TableView:
-        self.unsearched_bytes = 0
-        return TableView(self._segments, self._dimensions, self._is_cosine, is_frozen=is_frozen)
+        self.is_searched = True
+        return TableView(
+            self._segments, self._columns, self._dimensions, self._is_cosine, is_frozen=is_frozen
+        )
+
+    def _is_any_buffered(self, keys: bytes) -> bool:
+        live_rows = self._buffer.live_rows
+        return bool(live_rows) and not live_rows.keys().isdisjoint(split_keys(keys))
 
     def _flush_buffer(self) -> None:
         """Reads call this, so a failed allocation in any step must leave the rows unchanged."""
-        if batches := self._buffer.list_contents():
-            batch = self._merge_batches(batches, sum(map(len, batches)))
-            segment = Segment.from_parts(deque([BatchColumns.view_batch(batch)]), self._bounds)
-            self._delete_rows(self._columns, batch.key_data, b"")
-            empty_buffer = WriteBuffer()
-            self._append_segment(segment)
-            self._buffer = empty_buffer
-            self._merge_small_segments()
-
-    def _add_segment(self, segment: Segment) -> None:
-        self._append_segment(segment)
+        if not self._buffer.row_count:
+            return
+        empty_buffer = WriteBuffer()
+        if self._buffer.live_rows:
+            segment = build_segment([self._buffer.build_batch()], self._bounds)
+            self._set_segments([*self._segments, segment])
+        self._buffer, self.is_searched = empty_buffer, False
         self._merge_small_segments()
 
-    def _append_segment(self, segment: Segment) -> None:
+    def _add_segment(self, segment: Segment) -> None:
         self._set_segments([*self._segments, segment])
+        self._merge_small_segments()
 
     def _merge_small_segments(self) -> None:
         reserved = self._compaction.sources if self._compaction else ()
         small_segments = [
             segment
             for segment in self._segments
-            if len(segment.states) < _INLINE_MERGE_ROWS and segment not in reserved
+            if len(segment.states) < _INLINE_MERGE_ROWS
+            and segment.is_resident
+            and segment not in reserved
         ]
-        self._merge_segments(choose_sources(small_segments, BUSY_POLICY))
-
-    def _merge_segments(self, sources: list[Segment]) -> None:
-        if sources:
-            compaction = Compaction(sources)
+        if plan := plan_merge(small_segments, BULK_POLICY):
+            compaction = Compaction(plan)
             compaction.run()
-            self._set_segments(compaction.replace_sources(self._segments))
+            self._install_compaction(compaction)
 
-    def _set_segments(self, segments: list[Segment]) -> None:
-        segments = [segment for segment in segments if segment.live_count]
-        # The largest segment is searched first, and gives the others a small radius.
+    def _install_compaction(self, compaction: Compaction) -> None:
+        """Each step leaves every key with one live row, so an allocation may fail in any."""
+        if (merged := compaction.merged) is not None:
+            self._set_segments([*self._segments, merged], kept=merged)
+            compaction.move_rows()
+            self._set_segments(self._segments)
+
+    def _set_segments(self, segments: list[Segment], kept: Segment | None = None) -> None:
+        """Reads in progress keep the previous lists, so no list is ever changed."""
+        segments = [segment for segment in segments if segment.live_count or segment is kept]
         segments.sort(key=lambda segment: -len(segment.states))
         columns = list_columns(segments)
         searcher = Searcher((segment.search_segment for segment in segments), self._is_cosine)
         self._segments, self._columns, self._searcher = segments, columns, searcher
 
-    def _merge_batches(self, batches: list[DescriptorBatch], limit: int) -> DescriptorBatch:
-        """Return the first `limit` rows in key order. Of a repeated key, the last row is kept."""
-        merged = DescriptorBatch.concatenate(batches, self._dimensions)
-        if are_keys_ascending(merged.key_data):
-            return merged.slice(0, limit)
-        return merged.take(sort_unique_keys(merged.keys)[0][:limit])
-
     def _find_key_at_rank(self, segment: Segment, interval: Interval, rank: int) -> bytes | None:
         span = segment.find_span(interval)
 
-        def get_key(row: int) -> bytes:
-            return segment.read_rows(np.array([row])).get_key(0)
-
         def compute_rank(row: int) -> int:
-            key = get_key(row)
+            key = segment.get_key(row)
             return 0 if key == interval.start else self.count_rows(Interval(interval.start, key))
 
         # A deleted row has the rank of the next live key.
         row = bisect.bisect_right(range(span.stop), rank, span.start, key=compute_rank) - 1
         is_found = row >= span.start and segment.states[row] and compute_rank(row) == rank
-        return get_key(row) if is_found else None
+        return segment.get_key(row) if is_found else None
 
     def _check_vector(self, vector: bytes) -> None:
         if len(vector) != 4 * self._dimensions:
@@ -405,27 +484,9 @@ class DescriptorTable:
 
 
 @functools.cache
-def _bind_kernels() -> tuple[Callable[..., bytes], Callable[..., bool], Callable[..., bytes]]:
+def _bind_kernels() -> tuple[Callable[..., bytes], Callable[..., bool]]:
     """Cached, because binding in a forked peer would copy 0.8 MiB of numba's pages."""
-    columns = list_columns([])
     return (
-        bind_kernel(delete_rows, columns, b"", b""),
+        bind_kernel(delete_rows, list_columns([]), b"", b""),
         bind_kernel(is_any_within, b"", b"", math.inf, False),
-        bind_kernel(encode_hits, columns, b""),
     )
-
-
-def warm_up_kernels(manifest: Manifest) -> None:
-    """Compile or load every kernel of tables and batches, so that none compiles while serving."""
-    batch = build_batch(manifest, "publisher", np.ones((1, manifest.dimensions)), ["source"])
-    vector = batch.vector_data
-    table = DescriptorTable.from_chunks(manifest, [batch.take([0]).encode()])
-    table._merge_segments(table._segments)
-    table.search(vector, 1, math.inf, KEY_SPACE)
-    warm_up_view()
-    warm_up_field_index()
-    table.get_rows(batch.key_data)
-    table.scan(KEY_SPACE, 1)
-    table.compute_checksum(KEY_SPACE)
-    count_publishers(table.capture_spans(KEY_SPACE))
-    count_publisher(table.capture_spans(KEY_SPACE), "publisher")

@@ -3,7 +3,7 @@
 import numpy as np
 
 from topicring.curve.jit import compile_kernel
-from topicring.index.columns import Bytes
+from topicring.index.spans import Bytes
 from topicring.model.filters import STRING_TAG
 from topicring.model.times import SECONDS_PER_DAY, TIME_KEY_BYTES
 

@@ -13,7 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
-from topicring.index.columns import Bytes, Rows
+from topicring.index.columns import Rows
+from topicring.index.spans import Bytes
 from topicring.index.times import convert_to_time_key
 from topicring.model.descriptor import MAX_PAYLOAD_BYTES
 from topicring.model.filters import (

@@ -3,19 +3,18 @@
 import sys
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from topicring.curve.interval import Interval
-from topicring.curve.jit import bind_on_first_call
-from topicring.index import hits
+from topicring.index.columns import Columns
 from topicring.index.field_index import estimate_build_work, find_candidates, select_rows
-from topicring.index.filtered_search import filter_hits
+from topicring.index.filtered_search import append_matches
+from topicring.index.hits import NO_HITS, PendingHits, encode_hits
 from topicring.index.search.searcher import BEFORE_ALL_ROWS, HIT_DTYPE, Searcher
-from topicring.index.segment import Segment, list_columns
-from topicring.index.values import PAYLOAD_WORK, build_program
+from topicring.index.segment import Segment
+from topicring.index.values import build_program
 from topicring.model.api import MAX_K
-from topicring.model.filters import Filter, IndexKey, compile_filter
+from topicring.model.filters import Filter, IndexKey
 from topicring.model.query import Query
 
 # Reading every payload of a smaller segment takes about as long as a search.
@@ -27,17 +26,12 @@ MAX_CANDIDATE_COUNT = 4096  # Sorting them takes about 0.1 ms.
 # building the missing indexes is added, so that a filter which keeps 0.1% waits for no build.
 MAX_UNMASKED_WORK = 200_000
 _LOOKUP_WORK = 2_000
-_PAGE_GROWTH = 4
+_COLD_READ_WORK = 250  # Of a cached payload.
+_MAX_PAGE_GROWTH = 8
 _MAX_PAGE_ROWS = 1 << 16
-
-
-class _Source(msgspec.Struct):
-    source: str
-
-
-HITS_DECODER = msgspec.msgpack.Decoder(list[tuple[float, bytes, bytes]])
-_SOURCE_DECODER = msgspec.json.Decoder(_Source)
-_encode_hits = bind_on_first_call(hits.encode_hits)
+# A page's payloads are read in parts of this size, or of k, so that few are read in vain.
+_PART_ROWS = 128
+_HIT_BYTES = HIT_DTYPE.itemsize
 
 
 class FilteredHits(NamedTuple):
@@ -51,6 +45,7 @@ class TableView:
     def __init__(
         self,
         segments: list[Segment],
+        columns: list[Columns],
         dimensions: int,
         is_cosine: bool,
         *,
@@ -59,8 +54,7 @@ class TableView:
         self.work = 0  # Of all searches so far, in the units of `index.filtered_search`.
         self.is_cancelled = False  # Another thread may set it to end `search` early.
         self._vector_bytes = 4 * dimensions
-        self._segments = list(segments)
-        self._columns, self._is_cosine = list_columns(segments), is_cosine
+        self._segments, self._columns, self._is_cosine = segments, columns, is_cosine
         self._unfiltered = [segment.search_segment for segment in segments]
         if is_frozen:
             self._unfiltered = [
@@ -72,8 +66,13 @@ class TableView:
         self._mask_due_work = sys.maxsize  # The value of `work` from which masks pay.
         self._missing_fields: list[tuple[Segment, tuple[IndexKey, ...]]] = []
 
-    def try_search(self, query: Query, interval: Interval, max_work: int) -> FilteredHits | None:
-        """Return None if this exceeds `max_work`, or if `search` is due to make masks."""
+    def try_search(
+        self, query: Query, interval: Interval, max_work: int, may_block: bool = False
+    ) -> FilteredHits | None:
+        """Return None if this exceeds `max_work`, or if `search` is due to make masks.
+
+        Unless it `may_block`, also return None if a payload is not cached.
+        """
         if len(query.vector) != self._vector_bytes or not 1 <= query.k <= MAX_K:
             raise ValueError(
                 f"a query must have a vector of {self._vector_bytes} bytes and k in 1..{MAX_K}, "
@@ -82,63 +81,70 @@ class TableView:
         self._use_filter(query.filter)
         if self.work > self._mask_due_work:
             return None
-        rows, work = self._find_rows(query, interval, max_work)
-        self.work += work
+        first_work = self.work
+        result = self._find_hits(query, interval, first_work + max_work, may_block)
         for segment, fields in self._missing_fields:
             segment.missing_fields = fields
-            segment.unindexed_work += work
-        if work > max_work:
-            return None
-        distances = np.frombuffer(rows, HIT_DTYPE)["distance"]
-        radius = distances.item(-1) if len(distances) == query.k else query.radius
-        return FilteredHits(_encode_hits(self._columns, rows), radius)
+            segment.unindexed_work += self.work - first_work
+        return result
 
-    def _find_rows(self, query: Query, interval: Interval, max_work: int) -> tuple[bytes, int]:
-        """Test growing pages of the nearest rows until `k` qualify. Return those, and the work."""
-        after, page_rows = query.after or BEFORE_ALL_ROWS, query.k
-        rows, work, result_bytes = b"", 0, query.k * HIT_DTYPE.itemsize
-        sources: set[str] = set()
-        while len(rows) < result_bytes and work <= max_work:
+    def _find_hits(
+        self, query: Query, interval: Interval, final_work: int, may_block: bool
+    ) -> FilteredHits | None:
+        """Test growing pages of the nearest rows until `k` qualify."""
+        k, after, page_rows = query.k, query.after or BEFORE_ALL_ROWS, query.k
+        matches, match_count, tested_count = NO_HITS, 0, 0
+        part_bytes = max(k, _PART_ROWS) * _HIT_BYTES
+        while True:
+            max_work = min(final_work - self.work, sys.maxsize)
             page = self._searcher.find_nearest_rows(
-                query.vector, page_rows, query.radius, interval, after, max_work - work
+                query.vector, page_rows, query.radius, interval, after, max_work
             )
-            work += self._searcher.get_work()
-            if page is None:
-                break
-            matches = page
-            if query.filter:
-                missing_count = query.k - len(rows) // HIT_DTYPE.itemsize
-                max_count = page_rows if query.is_distinct else missing_count
-                program = build_program(query.filter)
-                matches, filter_work = filter_hits(
-                    self._columns, page, max_count, max_work - work, *program
-                )
-                work += filter_work
-            if query.is_distinct:
-                work += 4 * PAYLOAD_WORK * len(matches) // HIT_DTYPE.itemsize
-                matches = self._select_new_sources(matches, sources)
-            rows += matches
-            if len(page) < page_rows * HIT_DTYPE.itemsize:
-                break
-            distance, segment, row = np.frombuffer(page, HIT_DTYPE).item(-1)
-            after = distance, self._unfiltered[segment].keys[row].tobytes()
-            page_rows = min(_PAGE_GROWTH * page_rows, _MAX_PAGE_ROWS)
-        return rows[:result_bytes], work
+            self.work += self._searcher.get_work()
+            hits = np.frombuffer(page := page or b"", HIT_DTYPE)
+            for start in range(0, len(page), part_bytes):
+                self._check_cancelled()
+                encoded = self._read_hits(page[start : start + part_bytes], final_work, may_block)
+                if encoded is None:
+                    return None
+                if query.filter or query.is_distinct:
+                    matches, match_count, part_count, work = append_matches(
+                        matches, encoded, k, query.is_distinct, *build_program(query.filter)
+                    )
+                    self.work += work
+                else:
+                    matches, match_count, part_count = encoded, len(hits), len(hits)
+                tested_count += part_count
+                if match_count == k:
+                    return FilteredHits(matches, hits.item(start // _HIT_BYTES + part_count - 1)[0])
+            if self.work > final_work:
+                return None
+            if len(hits) < page_rows:
+                return FilteredHits(matches, query.radius)
+            distance, segment, row = hits.item(-1)
+            after = distance, self._segments[segment].get_key(row)
+            # Twice the rows that the share of matches so far predicts.
+            page_rows = 2 * (k - match_count) * tested_count // max(match_count, 1) + k // 2
+            page_rows = min(page_rows, _MAX_PAGE_GROWTH * tested_count, _MAX_PAGE_ROWS)
 
-    def _select_new_sources(self, rows: bytes, sources: set[str]) -> bytes:
-        """Return the first of `rows` of each source that is not in `sources`, and add those."""
-        indices = []
-        for index, hit in enumerate(HITS_DECODER.decode(_encode_hits(self._columns, rows))):
-            if (source := _SOURCE_DECODER.decode(hit[2]).source) not in sources:
-                sources.add(source)
-                indices.append(index)
-        return np.frombuffer(rows, HIT_DTYPE)[indices].tobytes()
+    def _read_hits(self, rows: bytes, final_work: int, may_block: bool) -> bytes | None:
+        """Return the encoded hits of `rows`, unless that needs the disk or too much work."""
+        encoded, gaps = encode_hits(self._columns, rows)
+        pending = PendingHits(self._segments, encoded, gaps) if gaps else None
+        self.work += _COLD_READ_WORK * pending.missing_count if pending else 0
+        if self.work > final_work:
+            return None
+        if pending is None:
+            return encoded
+        if may_block:
+            pending.load_payloads()
+        return bytes(pending.encoded) if pending.try_load() else None
 
     def search(self, query: Query, interval: Interval) -> FilteredHits:
-        """Search without a limit. This may build field indexes, which reads every row."""
+        """Search without a limit. This blocks, and may build field indexes from every row."""
         self._use_filter(query.filter)
         if self._missing_fields and (
-            result := self.try_search(query, interval, self._mask_due_work - self.work)
+            result := self.try_search(query, interval, self._mask_due_work - self.work, True)
         ):
             return result
         if self._mask_due_work < sys.maxsize:
@@ -154,7 +160,7 @@ class TableView:
             self._searcher = Searcher(self._filtered, self._is_cosine)
             self._mask_due_work, self._missing_fields = sys.maxsize, []
         self._check_cancelled()
-        result = self.try_search(query, interval, sys.maxsize)
+        result = self.try_search(query, interval, sys.maxsize, True)
         if result is None:
             raise RuntimeError("a search without a limit exceeded its limit")
         return result
@@ -179,12 +185,5 @@ class TableView:
                 self._filtered[index] = self._filtered[index]._replace(listed_rows=rows)
             elif missing := tuple(field for field in fields if field not in segment.field_indexes):
                 self._missing_fields.append((segment, missing))
-                self._mask_due_work += estimate_build_work(segment, len(missing)) // 2
+                self._mask_due_work += estimate_build_work(segment, missing) // 2
         self._searcher = Searcher(self._filtered, self._is_cosine)
-
-
-def warm_up_view() -> None:
-    """Compile or load the kernels of views."""
-    columns = list_columns([])
-    filter_hits(columns, b"", 1, 1, *build_program(compile_filter({"source": ""})))
-    _encode_hits(columns, b"")

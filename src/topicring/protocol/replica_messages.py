@@ -17,6 +17,7 @@ from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.protocol.method import Method
 
 RawHit = tuple[float, bytes, bytes]  # (distance, key, payload)
+HITS_DECODER = msgspec.msgpack.Decoder(list[RawHit])
 
 
 class Redirect(msgspec.Struct, array_like=True, tag=0, gc=False):

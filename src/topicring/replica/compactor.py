@@ -1,33 +1,53 @@
-"""Runs the table's compactions one at a time, and its index builds; large ones in a thread."""
+"""Runs the table's merges one at a time, and its index builds; large ones in a thread."""
 
 import functools
-from collections.abc import Callable
+import logging
+from collections.abc import Awaitable, Callable
 
 from topicring.index.compaction import Compaction
 from topicring.index.field_index import build_missing_indexes
+from topicring.index.merge_policy import BULK_POLICY, IDLE_POLICY, STEADY_POLICY, MergePolicy
 from topicring.index.segment import Segment
 from topicring.index.table import DescriptorTable
-from topicring.protocol.commands import DecodedCommand, Write
+from topicring.protocol.commands import DecodedCommand, HistoryCommand, Write
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
+from topicring.storage.errors import CorruptDataError, DiskFailedError
+from topicring.storage.files import FileStore
 
-# A table whose row count changed by more than this between two checks is being loaded in bulk.
-IDLE_ROW_CHANGE = 1_000
+logger = logging.getLogger(__name__)
+
+# The rows that are written between two periodic checks choose the policy.
+MAX_IDLE_ROWS = 128
+MAX_STEADY_ROWS = 8_192
 # Fewer written rows than this wait for the next periodic check.
 ROWS_PER_CHECK = 1024
 # A merge of this size takes under 1 ms, and less CPU than the handoff to a thread and back.
 MAX_INLINE_ROWS = 512
+# A checkpoint frees the files that merges have replaced, once they have this size.
+MAX_REPLACED_BYTES = 64 << 20
 
 
 class Compactor:
-    def __init__(self, runtime: Runtime, get_table: Callable[[], DescriptorTable]) -> None:
+    def __init__(
+        self,
+        runtime: Runtime,
+        get_table: Callable[[], DescriptorTable],
+        store: FileStore,
+        request_checkpoint: Callable[[], Awaitable[object]] | None = None,
+    ) -> None:
         self._runtime = runtime
         self._get_table = get_table  # A snapshot replaces the table.
+        self._store = store
+        self._request_checkpoint = request_checkpoint
         self._tasks = TaskSet(is_critical=False)
         self._is_running = self._is_indexing = False
         self._has_failed = False  # The retry waits for the next `check_idle_table`.
-        self._row_count = 0
-        self._unchecked_row_count = 0
+        self._failure = ""  # The last one that was logged.
+        self._written_count = 0  # Since the last periodic check.
+        self._previous_written_count = MAX_STEADY_ROWS + 1  # A restart first applies its log.
+        self._unchecked_count = 0
+        self._replaced_bytes = 0
         self._is_compact = False  # No merge is due until the next command.
 
     async def close(self) -> None:
@@ -35,50 +55,79 @@ class Compactor:
 
     def record_command(self, command: DecodedCommand) -> None:
         self._is_compact = False
-        self._unchecked_row_count += (
-            command.row_count if isinstance(command, Write) else ROWS_PER_CHECK
-        )
-        if self._unchecked_row_count >= ROWS_PER_CHECK:
+        row_count = command.row_count if isinstance(command, Write) else _count_rows(command)
+        self._written_count += row_count
+        self._unchecked_count += row_count
+        if self._unchecked_count >= ROWS_PER_CHECK:
             self.check_table()
 
-    def check_table(self, is_idle: bool = False) -> None:
-        """Start a compaction if the table needs one."""
-        self._unchecked_row_count = 0
+    def check_table(self) -> None:
+        """Start a merge if the table needs one."""
+        self._unchecked_count = 0
         if self._is_running or self._has_failed:
             return
-        table = self._get_table()
-        if (compaction := table.plan_compaction(is_idle)) is not None:
+        table, policy = self._get_table(), self._choose_policy()
+        if (compaction := table.plan_compaction(policy)) is not None:
             self._is_running = True
             self._tasks.spawn(self._run_compaction(table, compaction))
-        self._is_compact = is_idle and compaction is None
+        self._is_compact = policy is IDLE_POLICY and compaction is None
 
     def check_idle_table(self) -> None:
-        """Called every few seconds: compact more thoroughly once a bulk load has ended."""
+        """Called every few seconds: merge more thoroughly as the writes slow down."""
+        self._previous_written_count, self._written_count = self._written_count, 0
         if not self._is_compact:
             self._has_failed = False
-            previous_count, self._row_count = self._row_count, self._get_table().row_count
-            self.check_table(is_idle=abs(self._row_count - previous_count) <= IDLE_ROW_CHANGE)
+            self.check_table()
         if not self._is_indexing and (segments := self._get_table().list_segments_to_index()):
             self._is_indexing = True
             self._tasks.spawn(self._build_indexes(segments))
+
+    def _choose_policy(self) -> MergePolicy:
+        row_count = max(self._written_count, self._previous_written_count)
+        if row_count > MAX_STEADY_ROWS:
+            return BULK_POLICY
+        return STEADY_POLICY if row_count > MAX_IDLE_ROWS else IDLE_POLICY
 
     async def _build_indexes(self, segments: list[Segment]) -> None:
         build_indexes = functools.partial(build_missing_indexes, segments)
         try:
             await self._runtime.run_at_low_priority(build_indexes)
+        except (CorruptDataError, DiskFailedError) as error:
+            self._log_failure(error)
         finally:
             self._is_indexing = False
 
     async def _run_compaction(self, table: DescriptorTable, compaction: Compaction) -> None:
         try:
-            if compaction.source_row_count <= MAX_INLINE_ROWS:
-                compaction.run()
-            else:
-                await self._runtime.run_in_worker(compaction.run)
+            try:
+                is_resident = all(source.is_resident for source in compaction.sources)
+                if is_resident and compaction.source_row_count <= MAX_INLINE_ROWS:
+                    compaction.run()
+                else:
+                    run = functools.partial(compaction.run, self._store)
+                    await self._runtime.run_in_worker(run)
+            finally:
+                self._replaced_bytes += table.finish_compaction(compaction)
+            if self._request_checkpoint and self._replaced_bytes >= MAX_REPLACED_BYTES:
+                self._replaced_bytes = 0
+                await self._request_checkpoint()
+        except (CorruptDataError, DiskFailedError) as error:
+            # The rows stay in their segments. The store repairs damage, and deletions free space.
+            self._has_failed = True
+            self._log_failure(error)
         except Exception:
             self._has_failed = True
             raise
         finally:
             self._is_running = False
-            table.finish_compaction(compaction)
         self.check_table()
+
+    def _log_failure(self, error: Exception) -> None:
+        if self._failure != (name := type(error).__name__):
+            self._failure = name
+            logger.warning("a merge or an index build is postponed: %s", error)
+
+
+def _count_rows(command: DecodedCommand) -> int:
+    """Return a row count that has a handoff step checked at once, and ignores the history's."""
+    return 0 if isinstance(command, HistoryCommand) else ROWS_PER_CHECK

@@ -53,7 +53,7 @@ class Replica:
     ) -> None:
         self.identity = stored.identity
         self.changed = Signal()
-        self._compactor = Compactor(context.runtime, lambda: self.state.table)
+        self._compactor = Compactor(context.runtime, lambda: self.state.table, context.disk.files)
         self.machine = RangeMachine(context.manifest, context.directory, self._record_command)
         self.log = ReplicatedLog(
             context.runtime,
@@ -204,7 +204,7 @@ class Replica:
         if type(command) is not Write:
             self.log.control_changed.notify()
         elif command.row_count > 1 and self.is_serving_queries:
-            self.state.table.unsearched_bytes = 0  # Even if this member only coordinates them.
+            self.state.table.is_searched = True  # Even if this member only coordinates them.
 
     def _summarize_handoff(self) -> HandoffSummary | None:
         handoff = self.state.handoff

@@ -10,7 +10,7 @@ import xxhash
 from topicring.curve.interval import DIGEST_BYTES, KEY_SPACE, Interval
 from topicring.model.clocks import ClockReading
 from topicring.model.errors import UnavailableError
-from topicring.model.ring import GroupId, MemberId, PeerInfo
+from topicring.model.ring import GroupId, MemberId, PeerInfo, RangeRecord
 from topicring.protocol.method import Sender
 from topicring.protocol.replica_messages import (
     BULK_WRITE,
@@ -47,6 +47,7 @@ from topicring.protocol.replica_messages import (
     WriteResult,
 )
 from topicring.replica.context import ReplicaContext
+from topicring.replica.reads.cold import ColdReply, complete_reply
 from topicring.replica.reads.filtered_search import FilteredSearchService
 from topicring.replica.reads.freshness import (
     Pending,
@@ -55,11 +56,11 @@ from topicring.replica.reads.freshness import (
     may_change_count,
     read_acknowledged,
     read_fresh,
-    scan_table,
     search_table,
 )
 from topicring.replica.reads.landmarks import LandmarkBuilder
 from topicring.replica.reads.publishers import PublisherCounter
+from topicring.replica.reads.scans import scan_table
 from topicring.replica.replica import Replica
 from topicring.replica.space import REPORT_LOW_SPACE, REPORT_SPARE_BYTES
 from topicring.replica.state.deletions import may_change_deletions
@@ -127,11 +128,12 @@ class ReplicaService:
         self._overload.admit_remote_read()
         self._counters.search_count += 1
         replica.search_meter.event_count += 1
-        return read_fresh(replica, request, self._attempt_search)
+        result = read_fresh(replica, request, self._attempt_search)
+        return complete_reply(self._context.runtime, result, request.timeout)
 
     def _attempt_search(
         self, replica: Replica, request: SearchRequest, pending: Pending
-    ) -> SearchReply | Redirect | None:
+    ) -> SearchReply | ColdReply[SearchReply] | Redirect | None:
         state = replica.machine.state
         interval = find_readable_interval(state, pending)
         is_partial = False
@@ -146,9 +148,13 @@ class ReplicaService:
         if hits is None:
             return None
         version = state.generation, replica.log.configuration.index
+        answered: Interval | None = None
+        records: tuple[RangeRecord, ...] = ()
         if is_partial or (request.generation, request.configuration_index) < version:
-            return SearchReply(interval, hits, self._range_map.get_records(request.interval))
-        return SearchReply(None, hits)
+            answered, records = interval, self._range_map.get_records(request.interval)
+        if isinstance(hits, list):
+            return SearchReply(answered, hits, records)
+        return ColdReply(lambda: SearchReply(answered, hits.load(), records))
 
     def _handle_filtered_search(
         self, request: SelectRequest, sender: Sender, may_skip: bool = False
@@ -172,19 +178,18 @@ class ReplicaService:
         if replica is None:
             return self._redirect_to_owners(request.interval)
         self._overload.admit_remote_read()
-        if request.needs_copies:
-            return read_acknowledged(replica, request, self._attempt_scan)
-        return read_fresh(replica, request, self._attempt_scan)
+        read = read_acknowledged if request.needs_copies else read_fresh
+        result = read(replica, request, self._attempt_scan)
+        return complete_reply(self._context.runtime, result, request.timeout)
 
     def _attempt_scan(
         self, replica: Replica, request: ScanRequest, pending: Pending
-    ) -> ScanReply | Redirect | None:
+    ) -> ScanReply | ColdReply[ScanReply] | Redirect | None:
         readable = find_readable_interval(replica.state, pending)
         if (interval := _find_answerable_interval(readable, request.interval)) is None:
             return self._redirect_to_owners(request.interval)
-        if reply := scan_table(replica.state, pending, request, interval):
-            reply.position = LogPosition(replica.identity.group_id, replica.log.applied_index)
-        return reply
+        position = LogPosition(replica.identity.group_id, replica.log.applied_index)
+        return scan_table(replica.state, pending, request, interval, position)
 
     async def _handle_count(self, request: CountRequest, _: Sender) -> CountReply | Redirect:
         replica = self.replica

@@ -26,6 +26,7 @@ T = TypeVar("T")
 # A tenth of the event loop's weight. With less, a preempted thread would keep the GIL for too long.
 _LOW_PRIORITY_NICENESS = 10
 _WORKER_COUNT = 2
+_DISK_READER_COUNT = 4
 
 
 class Runtime(Protocol):
@@ -61,6 +62,9 @@ class Runtime(Protocol):
         Niceness counts only within a scheduling group, so not across containers or services.
         """
 
+    async def run_disk_read(self, function: Callable[[], T]) -> T:
+        """Like `run_in_worker`, for a brief read that waits for the disk and for no long job."""
+
 
 class SystemRuntime:
     """The runtime of a real process. Create it after any fork, so that the seed is its own."""
@@ -70,12 +74,17 @@ class SystemRuntime:
         self.rng = random.Random()
         self._workers = ThreadPoolExecutor(_WORKER_COUNT, thread_name_prefix="worker")
         self._low_priority_worker = ThreadPoolExecutor(1, "low_priority", _lower_thread_priority)
+        self._disk_readers = ThreadPoolExecutor(_DISK_READER_COUNT, "disk_reader")
 
     def start_threads(self) -> None:
         """Start every worker thread now, so that a later thread limit fails no job."""
         are_started = threading.Event()
         try:
-            for executor in (*[self._workers] * _WORKER_COUNT, self._low_priority_worker):
+            for executor in (
+                *[self._workers] * _WORKER_COUNT,
+                *[self._disk_readers] * _DISK_READER_COUNT,
+                self._low_priority_worker,
+            ):
                 executor.submit(are_started.wait)
         finally:
             are_started.set()
@@ -106,6 +115,9 @@ class SystemRuntime:
 
     async def run_at_low_priority(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._low_priority_worker, function)
+
+    async def run_disk_read(self, function: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._disk_readers, function)
 
 
 def _lower_thread_priority() -> None:

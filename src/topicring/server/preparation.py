@@ -15,7 +15,7 @@ import numpy as np
 
 from topicring.coordinator import coordinator
 from topicring.curve.jit import find_cold_cache
-from topicring.index import compilation, landmarks, table
+from topicring.index import compilation, landmarks
 from topicring.index.key_index import warm_up_key_index
 from topicring.index.search.traversal import find_nearest_rows
 from topicring.model.batch import build_batch
@@ -43,7 +43,7 @@ def prepare_process(manifest: Manifest) -> None:
         coordinator.warm_up_kernels(manifest)
         warm_up_key_index()
         build_batch(manifest, "publisher", np.ones((1, manifest.dimensions)), ["source"]).take([0])
-    table.warm_up_kernels(manifest)
+    compilation.warm_up_kernels(manifest)
     warm_up_verification()
     gc.collect()
     # Collections skip frozen objects: pauses stay short, and pages shared by a fork stay shared.

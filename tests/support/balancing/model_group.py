@@ -38,7 +38,7 @@ class ModelTable:
 
     def __init__(self, workload, state):
         self.count_rows = workload.count_rows
-        self.sample_rows = workload.sample_rows
+        self.sample_row_bytes = workload.sample_row_bytes
         self.get_key_at_rank = workload.get_key_at_rank
         self._state = state
 
@@ -46,7 +46,7 @@ class ModelTable:
     def row_count(self):
         return self.count_rows(self._state.interval)
 
-    def estimate_bytes(self):
+    def estimate_sizes(self):
         return (ROW_BYTES * self.row_count,) * 2
 
     def count_outside_bounds(self, interval):

@@ -3,7 +3,6 @@
 import functools
 import math
 from bisect import bisect_left
-from types import SimpleNamespace
 
 import numpy as np
 
@@ -99,9 +98,9 @@ class ModelWorkload:
         samples = self._find_samples(interval)
         return int(self._rows_below[samples.stop] - self._rows_below[samples.start])
 
-    def sample_rows(self, interval, count):
+    def sample_row_bytes(self, interval, count):
         """The model's rows all have one size."""
-        return SimpleNamespace(offsets=np.arange(count + 1), dimensions=16)
+        return [1] * count
 
     def get_key_at_rank(self, interval, rank):
         row = self._rows_below[self._find_samples(interval).start] + rank

@@ -9,6 +9,9 @@ import contextlib
 from dataclasses import dataclass
 from unittest import mock
 
+import numpy as np
+
+from topicring.index.capture import TableCapture
 from topicring.index.table import DescriptorTable
 
 
@@ -83,10 +86,7 @@ class Processor:
 def charge_table_operations(scheduler):
     """Charge searches, insertions and copies to the process that performs them."""
     search, upsert = DescriptorTable.search, DescriptorTable.upsert
-    capture_chunks, from_chunks = (
-        DescriptorTable.capture_chunks,
-        DescriptorTable.from_chunks,
-    )
+    export_batches, from_batches = TableCapture.export_batches, DescriptorTable.from_batches
 
     def charge_and_search(*args, **options):
         scheduler.current_process.charge_operation("search")
@@ -96,23 +96,23 @@ def charge_table_operations(scheduler):
         scheduler.current_process.charge_operation("stored_row", len(batch))
         return upsert(table, batch)
 
-    def capture_and_charge(table):
-        def iterate_chunks(chunks, row_count):
-            scheduler.current_process.charge_operation("copied_row", row_count)
-            yield from chunks
-
-        return iterate_chunks(capture_chunks(table), table.row_count)
+    def export_and_charge(capture):
+        row_count = sum(np.count_nonzero(span.states) for span in capture.spans)
+        scheduler.current_process.charge_operation("copied_row", row_count)
+        yield from export_batches(capture)
 
     def load_and_charge(*args):
-        table = from_chunks(*args)
+        table = from_batches(*args)
         scheduler.current_process.charge_operation("copied_row", table.row_count)
         return table
 
-    with mock.patch.multiple(
-        DescriptorTable,
-        search=charge_and_search,
-        upsert=charge_and_upsert,
-        capture_chunks=capture_and_charge,
-        from_chunks=staticmethod(load_and_charge),
+    with (
+        mock.patch.multiple(
+            DescriptorTable,
+            search=charge_and_search,
+            upsert=charge_and_upsert,
+            from_batches=staticmethod(load_and_charge),
+        ),
+        mock.patch.object(TableCapture, "export_batches", export_and_charge),
     ):
         yield

@@ -49,8 +49,10 @@ class ResourceLimits:
 
     def _count_state_bytes(self):
         states = self._exchange.monitor.get_owning_states()
-        parts = [part for state in states for part in (state.table, state.history)]
-        return sum(max(part.estimate_bytes()) for part in parts)
+        return sum(
+            max(state.table.estimate_sizes()[:2]) + max(state.history.estimate_bytes())
+            for state in states
+        )
 
     def _apply_limits(self, node):
         scenario = self._exchange.scenario

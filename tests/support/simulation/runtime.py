@@ -38,7 +38,7 @@ class SimulatedRuntime:
         await self._sleep_half_delay()
         return result
 
-    run_at_low_priority = run_in_worker
+    run_at_low_priority = run_disk_read = run_in_worker
 
     async def _sleep_half_delay(self):
         await asyncio.sleep(self._worker_rng.expovariate(2.0) * self._mean_worker_delay)

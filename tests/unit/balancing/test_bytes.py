@@ -36,6 +36,6 @@ def test_edge_holds_its_share_of_the_bytes(side):
     table = DescriptorTable(MANIFEST)
     table.upsert(assemble_batch(rows.keys, np.array(rows.vectors), payloads))
     total_bytes = table.scan(KEY_SPACE, 4000).byte_count
-    assert table.estimate_bytes()[0] == pytest.approx(total_bytes, rel=0.01)
+    assert table.estimate_sizes().encoded_bytes == pytest.approx(total_bytes, rel=0.01)
     edge = find_edge(Cut(side, 0.45, 0.55, "rows"), KEY_SPACE, table, [])
     assert 0.44 <= table.scan(edge, 4000).byte_count / total_bytes <= 0.56

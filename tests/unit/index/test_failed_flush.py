@@ -24,7 +24,7 @@ def test_search_stays_exact_after_an_allocation_failed_in_a_flush(step):
         table.upsert(batch)
         try:
             with mock.patch.object(table_module, step, side_effect=MemoryError):
-                table.capture_chunks()
+                table.capture().export_batches()
         except MemoryError:
             failure_count += 1
         table.delete(batch.get_key(0), None)

@@ -8,11 +8,12 @@ import numpy as np
 import pytest
 
 from tests.support.reference_table import ReferenceTable
+from tests.support.segment_files import RecordingStore
 from tests.support.tables import build_table
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.index import field_index
 from topicring.index.field_buckets import MAX_ELEMENT_COUNT, MAX_SPLITTER_BYTES
-from topicring.index.table import HITS_DECODER, DescriptorTable
+from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.errors import InvalidRequestError, TooLargeError
 from topicring.model.filters import compile_filter
@@ -20,6 +21,7 @@ from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.query import Query
 from topicring.oracle.filters import matches_filter
+from topicring.protocol.replica_messages import HITS_DECODER
 
 NUMBERS = [0, -0.0, 1, 1.0, -1, 10, 100, 0.1, 0.05, -0.12, -0.125, -0.1, 1.5, 2015, 2015.5, 1e-7]
 NUMBERS += [2**53, 2**53 + 1, -(2**63), 10**30, 1e16, 10**16, 5e-324, -1.7e308, 123456.789]
@@ -56,7 +58,9 @@ def upsert_rows(rng, manifest, tables, count):
     """Vectors are on a coarse grid, so that distances tie and some rows replace others."""
     vectors = [[rng.randint(1, 12) / 12 for _ in range(manifest.dimensions)] for _ in range(count)]
     metadata = [
-        {name: draw_value(rng) for name in rng.sample(NAMES, rng.randint(0, 6))} for _ in vectors
+        {name: draw_value(rng) for name in rng.sample(NAMES, rng.randint(0, 6))}
+        | {"padding": "p" * rng.choice([0, 200])}
+        for _ in vectors
     ]
     sources = rng.choices(SOURCES, k=count)
     batch = build_batch(manifest, rng.choice(PUBLISHERS), vectors, sources, metadata)
@@ -93,12 +97,16 @@ def test_random_options_during_writes(metric):
     rng, manifest = random.Random(metric), Manifest(exchange_id="test", dimensions=2, metric=metric)
     table, reference = tables = DescriptorTable(manifest), ReferenceTable(manifest)
     upsert_rows(rng, manifest, tables, 1200)
-    nonempty_count = 0
+    nonempty_count, store = 0, RecordingStore()
     for _ in range(250):
         query, interval, expected = draw_query(rng, reference)
         nonempty_count += bool(expected and query.filter)
+        if rng.random() < 0.1:
+            table.capture().persist(store)
         assert decode_hits(table.try_search(query, interval, 1 << 40)) == expected
         view = table.freeze_view()
+        for file in store.files:
+            file.is_cached = False
         deleted_key = (expected[0][1] if expected else None) or rng.choice(list(reference.rows))
         for each in tables:
             each.delete(deleted_key, None)
@@ -106,11 +114,13 @@ def test_random_options_during_writes(metric):
         assert decode_hits(view.search(query, interval)) == expected
         view.work += 1 << 40  # Masks are due.
         assert decode_hits(view.search(query, interval)) == expected
+        for file in store.files:
+            file.is_cached = True
     assert nonempty_count > 60
 
 
 def build_indexes(table, conditions):
-    [(segment, *_)] = table.capture_spans(KEY_SPACE)
+    [(segment, *_)] = table.capture().spans
     field_index.select_rows(segment, compile_filter(conditions))
 
 
@@ -257,7 +267,8 @@ def test_invalid_filters_are_refused(conditions, message):
 
 def test_repeated_filter_on_several_lists_builds_no_index_again(monkeypatch):
     table = build_table([{name: list(range(20)) for name in "abc"} for _ in range(1000)])
-    [segment], clauses = table._segments, compile_filter({f"metadata.{name}": 1 for name in "abc"})
+    [(segment, *_)] = table.capture().spans
+    clauses = compile_filter({f"metadata.{name}": 1 for name in "abc"})
     field_index.select_rows(segment, clauses)
     monkeypatch.setattr(field_index, "build_index", lambda *_: pytest.fail("an index was rebuilt"))
     assert field_index.find_candidates(segment, clauses, 10**6) is not None

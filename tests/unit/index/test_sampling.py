@@ -14,4 +14,4 @@ def test_sample_keeps_its_size_after_a_periodic_deletion(first_row):
     table = DescriptorTable(manifest)
     table.upsert(batch)
     table.delete(batch.take(np.arange(first_row, 2000, 10)).key_data, None)
-    assert len(table.sample_rows(KEY_SPACE, 180)) == len(table.sample_vectors(180)) == 180
+    assert len(table.sample_rows(KEY_SPACE, 180)) == 180

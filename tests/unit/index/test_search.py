@@ -24,7 +24,7 @@ def check_searches(distribution, dimensions, metric, row_count):
     generate_vectors = DISTRIBUTIONS[distribution]
     manifest = Manifest(exchange_id="test", dimensions=dimensions, metric=metric)
     batch = build_sorted_batch(manifest, generate_vectors(rng, (row_count, dimensions)))
-    table = DescriptorTable.from_chunks(manifest, [batch.encode()])
+    table = DescriptorTable.from_batches(manifest, [batch.encode()])
     reference = ReferenceTable(manifest)
     reference.upsert(batch)
     for target in (table, reference):

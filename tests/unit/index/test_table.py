@@ -1,9 +1,11 @@
 """The table against a dict, with compactions and captures interleaved with mutations."""
 
+import contextlib
 import json
 import math
 import subprocess
 import sys
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
@@ -21,21 +23,22 @@ from tests.support.reference_table import (
     compact_table,
     list_rows,
 )
+from tests.support.segment_files import RecordingStore, search_table, use_small_segments
 from topicring.curve.interval import KEY_SPACE
-from topicring.index.buffer import MAX_SINGLE_ROWS, WriteBuffer
+from topicring.index.buffer import MAX_SEARCHED_ROWS
+from topicring.index.capture import EXPORT_BATCH_BYTES
+from topicring.index.compilation import warm_up_kernels
 from topicring.index.memory import allocate_memory
-from topicring.index.table import (
-    CAPTURE_BATCH_BYTES,
-    DescriptorTable,
-    warm_up_kernels,
-)
-from topicring.model.batch import DescriptorBatch
+from topicring.index.merge_policy import BULK_POLICY, IDLE_POLICY, STEADY_POLICY
+from topicring.index.table import DescriptorTable
+from topicring.model.batch import DescriptorBatch, compute_payload_digests
 from topicring.model.descriptor import encode_metadata, encode_payload
 from topicring.model.keys import decode_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
 
 MANIFEST = Manifest(exchange_id="test", dimensions=3)
 PUBLISHERS = ["al", "alice", "bob"]
+POLICIES = [BULK_POLICY, STEADY_POLICY, IDLE_POLICY]
 SOURCES = ["a", "ab", 'quote",\\', "ü" * 300, *(f"https://data.example/{n}" for n in range(30))]
 
 
@@ -48,14 +51,15 @@ class TableModel:
         self.table, self.reference = DescriptorTable(MANIFEST), ReferenceTable(MANIFEST)
         self.written = self.generate_batch(1)  # Every row so far, deleted ones included.
         self.compaction_steps = iter(())
-        self.capture = (iter(()), [])
+        self.capture = (self.table.capture(), [])
+        self.store = RecordingStore()
 
     def run_operations(self, count):
         operations = [
             *[self.insert_rows, self.advance_compaction] * 5,
             *[self.replace_rows, self.delete_rows, self.check_search] * 3,
             *[self.check_scan, self.check_statistics, self.check_lookup, self.check_capture],
-            self.delete_interval,
+            *[self.delete_interval, self.reopen_table, self.adopt_rows, self.evict_files],
         ]
         for _ in range(count):
             self.choose_item(operations)()
@@ -75,7 +79,10 @@ class TableModel:
     def generate_batch(self, count):
         sources = [self.choose_item(SOURCES) for _ in range(count)]
         vectors = self.generate_vectors(self.rng, (count, MANIFEST.dimensions))
-        return build_sorted_batch(MANIFEST, vectors, sources, self.choose_item(PUBLISHERS))
+        lengths = self.rng.choice(self.choose_item([[0], [0, 100, 400]]), count)
+        metadata = [{"title": "t" * length} if length else None for length in lengths]
+        publisher = self.choose_item(PUBLISHERS)
+        return build_sorted_batch(MANIFEST, vectors, sources, publisher, metadata)
 
     def insert_rows(self):
         batch = self.generate_batch(self.choose_item([0, 1, 1, 1, 7, 128, 200]))
@@ -102,12 +109,32 @@ class TableModel:
         self.table.delete_interval(interval)
         self.reference.delete_interval(interval)
 
+    def reopen_table(self):
+        content = self.table.capture().persist(self.store)
+        if self.rng.random() < 0.3:
+            self.table, self.compaction_steps = DescriptorTable.open(MANIFEST, content), iter(())
+
+    def adopt_rows(self):
+        """Replace some rows with those of the last capture, as files."""
+        capture, interval = self.capture[0], self.choose_interval()
+        old_table = DescriptorTable.open(MANIFEST, capture.persist(self.store))
+        self.reference.rows.update((row[0], row) for row in self.capture[1] if row[0] in interval)
+        content = old_table.capture(interval).cut(self.store).persist(self.store)
+        self.table.upsert_table(DescriptorTable.open(MANIFEST, content))
+
+    def evict_files(self):
+        for file in self.store.files:
+            file.is_cached = self.rng.random() < 0.5
+
     def advance_compaction(self):
         if step := next(self.compaction_steps, None):
-            assert self.table.plan_compaction(is_idle=True) is None
+            assert self.table.plan_compaction(IDLE_POLICY) is None
             step()
-        elif compaction := self.table.plan_compaction(is_idle=self.rng.random() < 0.5):
-            steps = [compaction.run, lambda: self.table.finish_compaction(compaction)]
+        elif compaction := self.table.plan_compaction(self.choose_item(POLICIES)):
+            steps = [
+                lambda: compaction.run(self.store),
+                lambda: self.table.finish_compaction(compaction),
+            ]
             is_abandoned = self.rng.random() < 0.1
             self.compaction_steps = iter(steps[1:] if is_abandoned else steps)
 
@@ -115,7 +142,7 @@ class TableModel:
         vector, interval = self.generate_batch(1).vectors.tobytes(), self.choose_interval()
         k = self.choose_item([1, 2, 20, 1000])
         expected = self.reference.search(vector, interval)[:k]
-        assert self.table.search(vector, k, math.inf, interval) == expected
+        assert search_table(self.table, vector, k, math.inf, interval) == expected
 
     def check_scan(self):
         interval, limit = self.choose_interval(), self.choose_item([1, 10, 10_000])
@@ -133,6 +160,12 @@ class TableModel:
         interval = self.choose_interval()
         rows = self.reference.scan(interval)
         assert self.table.count_rows(interval) == len(rows)
+        assert self.table.row_count == len(self.reference.rows)
+        publishers = Counter(json.loads(row[2])["publisher"] for row in rows)
+        assert self.table.capture(interval).count_publishers() == publishers
+        page = self.table.scan(interval, 50, "bob")
+        digests = page.key_data, compute_payload_digests(page)
+        assert self.table.list_digests(interval, "bob", 50) == digests
         vectors = np.frombuffer(b"".join(row[1] for row in rows), np.float32).reshape(-1, 3)
         outside_count = ((vectors < -1) | (vectors > 2)).any(axis=1).sum()
         assert self.table.count_outside_bounds(interval) == outside_count
@@ -148,11 +181,14 @@ class TableModel:
 
     def check_capture(self):
         """Read the previous capture, which the mutations since then must not have changed."""
-        segments, expected = self.capture
-        restored = DescriptorTable.from_chunks(MANIFEST, segments)
-        assert list_rows(restored.scan(KEY_SPACE, 10**6)) == expected
-        self.capture = (self.table.capture_chunks(), self.reference.scan())
-        copy = DescriptorTable.from_chunks(MANIFEST, self.table.capture_chunks())
+        capture, expected = self.capture
+        for restored in (
+            DescriptorTable.from_batches(MANIFEST, capture.export_batches(), self.store),
+            DescriptorTable.open(MANIFEST, capture.persist(self.store)),
+        ):
+            assert list_rows(restored.scan(KEY_SPACE, 10**6)) == expected
+        self.capture = (self.table.capture(), self.reference.scan())
+        copy = DescriptorTable.from_batches(MANIFEST, self.capture[0].export_batches())
         interval = self.choose_interval()
         assert copy.compute_checksum(interval) == self.table.compute_checksum(interval)
 
@@ -170,7 +206,8 @@ def create_table(*batches):
 
 @pytest.mark.parametrize("seed", range(16))
 def test_random_operations_match_the_reference(seed):
-    TableModel(seed).run_operations(400)
+    with use_small_segments() if seed % 4 else contextlib.nullcontext():
+        TableModel(seed).run_operations(400)
 
 
 def test_deletions_during_a_threaded_compaction_are_kept():
@@ -179,7 +216,7 @@ def test_deletions_during_a_threaded_compaction_are_kept():
     for start in range(4):
         table.upsert(batch.take(range(start, 20_000, 4)))
         assert table.count_rows(KEY_SPACE) == 5000 * (start + 1)  # It flushes the buffer.
-    compaction = table.plan_compaction(is_idle=False)
+    compaction = table.plan_compaction(BULK_POLICY)
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(compaction.run)
         for start in range(0, 10_000, 20):
@@ -194,14 +231,14 @@ def test_segment_count_stays_logarithmic():
     batch, table = generate_batch(3000), create_table()
     for row in range(len(batch)):
         table.upsert(batch.slice(row, row + 1))
-        compact_table(table, is_idle=False)
+        compact_table(table, BULK_POLICY)
         assert len(table._segments) <= 18
-    compact_table(table, is_idle=True)
+    compact_table(table)
     assert len(table._segments) <= 3
 
 
 def test_single_rows_are_buffered_until_the_buffer_is_full():
-    batch = generate_batch(MAX_SINGLE_ROWS)
+    batch = generate_batch(MAX_SEARCHED_ROWS)
     table = create_table(*(batch.slice(row, row + 1) for row in range(1, len(batch))))
     assert table.count_rows(KEY_SPACE) == table.row_count == len(batch) - 1
     assert len(table._segments) == 0
@@ -228,18 +265,18 @@ def test_count_outside_bounds_flushes_the_buffer_only_for_a_row_outside():
     assert table.count_outside_bounds(KEY_SPACE) == 1
 
 
-def test_buffer_removes_a_vector_whose_bytes_also_span_two_other_vectors():
-    vectors = np.array([[0, 1, 2], [3, 4, 5], [1, 2, 3]], np.float32)
-    rows, buffer = [build_sorted_batch(MANIFEST, vector[None]) for vector in vectors], WriteBuffer()
-    for row in rows:
-        buffer.add_row(row)
-    buffer.remove_row(rows[2].key_data)
-    assert buffer.vector_data == vectors[:2].tobytes()
+def test_replaced_and_deleted_rows_of_buffered_batches_are_not_found():
+    batch = generate_batch(10)
+    table = create_table(batch.slice(0, 6), batch.slice(4, 10))
+    assert table.delete(batch.slice(3, 6).key_data, "alice") == bytes(3)
+    assert (table.row_count, len(table._segments)) == (7, 0)
+    hits = table.search(bytes(12), 10, math.inf, KEY_SPACE)
+    assert sorted(hit[1] for hit in hits) == [batch.get_key(row) for row in (0, 1, 2, 6, 7, 8, 9)]
 
 
 def test_buffered_row_is_deleted_only_by_its_publisher_and_only_once():
     batch = generate_batch(2)
-    table = DescriptorTable.from_chunks(MANIFEST, [batch.encode()])
+    table = DescriptorTable.from_batches(MANIFEST, [batch.encode()])
     table.upsert(batch.slice(0, 1))
     outcomes = [table.delete(batch.get_key(0), name) for name in ("al", "alice", "alice")]
     assert outcomes == [b"\x02", b"\x00", b"\x01"]
@@ -280,7 +317,7 @@ def test_arbitrary_payloads_and_many_publishers_survive_a_merge():
     payloads += [b"a" * length for length in rng.integers(0, 700, 1000)]
     payloads += [rng.bytes(length) for length in rng.integers(0, 4, 1000)]
     batch = assemble_batch(batch.keys, batch.vectors, payloads[::-1])
-    table = DescriptorTable.from_chunks(MANIFEST, [batch.slice(0, 1000).encode()])
+    table = DescriptorTable.from_batches(MANIFEST, [batch.slice(0, 1000).encode()])
     table.upsert(batch.slice(1000, 3000))
     compact_table(table)
     assert table.scan(KEY_SPACE, 3000).encode() == batch.encode()
@@ -309,15 +346,15 @@ def test_lowest_and_highest_keys_are_stored():
 def test_captured_batches_are_bounded_in_size():
     sources = [f"{row:02000d}" for row in range(1500)]
     table = create_table(build_sorted_batch(MANIFEST, np.ones((1500, 3)), sources))
-    sizes = [len(data) for data in table.capture_chunks()]
-    assert max(sizes) <= CAPTURE_BATCH_BYTES < sum(sizes)
+    sizes = [len(data) for data in table.capture().export_batches()]
+    assert max(sizes) <= EXPORT_BATCH_BYTES < sum(sizes)
 
 
 def test_restore_builds_one_segment_from_each_ascending_run():
     old = generate_batch(6000)
     new = assemble_batch(old.keys, old.vectors, [b"new"] * 6000)
     parts = [old.slice(0, 3000), old.slice(3000, 6000), new.slice(10, 200), new.slice(200, 400)]
-    table = DescriptorTable.from_chunks(MANIFEST, (part.encode() for part in parts))
+    table = DescriptorTable.from_batches(MANIFEST, (part.encode() for part in parts))
     assert [len(segment.states) for segment in table._segments] == [6000, 390]
     expected = list_rows(old)[:10] + list_rows(new)[10:400] + list_rows(old)[400:]
     assert list_rows(table.scan(KEY_SPACE, 10_000)) == expected
@@ -361,7 +398,8 @@ def count_signatures():
 def check_warm_up():
     warm_up_kernels(Manifest(exchange_id="test"))
     expected = count_signatures()
-    TableModel(0).run_operations(400)
+    with use_small_segments():
+        TableModel(0).run_operations(400)
     create_table().is_any_within(bytes(12), bytes(24), 1)
     assert count_signatures() == expected
 

@@ -11,7 +11,7 @@ import pytest
 
 from topicring.curve.interval import KEY_SPACE
 from topicring.index import field_index
-from topicring.index.table import HITS_DECODER, DescriptorTable
+from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.errors import InvalidRequestError
 from topicring.model.filters import compile_filter
@@ -19,6 +19,7 @@ from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.query import Query
 from topicring.oracle.filters import matches_filter
+from topicring.protocol.replica_messages import HITS_DECODER
 
 OPERATORS = ("gt", "gte", "lt", "lte")
 # Ascending. The times of one row are equal.

@@ -3,12 +3,12 @@ import asyncio
 import numpy as np
 
 from topicring.curve.interval import KEY_SPACE
-from topicring.index.buffer import MAX_BATCH_BYTES
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.replica.compactor import Compactor
+from topicring.storage.files import MemoryFileStore
 
 
 class RuntimeWithOneFailure:
@@ -21,7 +21,7 @@ class RuntimeWithOneFailure:
         return function()
 
 
-def build_table(segment_count, row_count=MAX_BATCH_BYTES // 128):
+def build_table(segment_count, row_count=2000):
     manifest, rng = Manifest(exchange_id="test"), np.random.default_rng(1)
     table = DescriptorTable(manifest)
     for _ in range(segment_count):
@@ -37,7 +37,7 @@ async def test_failed_compaction_is_reported_and_retried_at_the_next_periodic_ch
         lambda _, context: errors.append(type(context["exception"]))
     )
     table, runtime = build_table(4), RuntimeWithOneFailure()
-    compactor = Compactor(runtime, lambda: table)
+    compactor = Compactor(runtime, lambda: table, MemoryFileStore())
     for _ in range(5):
         compactor.check_table()
         await asyncio.sleep(0)

@@ -8,7 +8,8 @@ from tests.support.replica import Group, build_deletion, build_registration, gen
 from topicring.curve.interval import KEY_SPACE, Interval, increment_key
 from topicring.protocol.replica_messages import ScanRequest, SearchRequest
 from topicring.protocol.steps import Adopt
-from topicring.replica.reads.freshness import may_change_count, scan_table, search_table
+from topicring.replica.reads.freshness import may_change_count, search_table
+from topicring.replica.reads.scans import scan_table
 
 ROWS = generate_rows(400)
 OTHER_ROWS = generate_rows(400, seed=1, publisher="bob")

@@ -13,12 +13,12 @@ from topicring.replica.reads.publishers import PublisherCounter
 
 MANIFEST = Manifest(exchange_id="test", dimensions=2)
 BATCH = build_batch(MANIFEST, "lab", np.ones((1, 2)), ["source"])
-MACHINE = SimpleNamespace(list_unacknowledged=list)
+MACHINE = SimpleNamespace(can_list_unacknowledged=lambda: True, list_unacknowledged=list)
 
 
 async def count_rows(publisher, owned_interval=KEY_SPACE, change_table=None):
     """`change_table` runs between the start of the count and its worker."""
-    table = DescriptorTable.from_chunks(MANIFEST, [BATCH.encode()])
+    table = DescriptorTable.from_batches(MANIFEST, [BATCH.encode()])
 
     async def run_after_change(function):
         change_table(table)
@@ -54,7 +54,7 @@ async def test_counts_are_shared_only_by_requests_that_precede_them():
             await asyncio.sleep(0)
         return function()
 
-    functions, table = [], DescriptorTable.from_chunks(MANIFEST, [BATCH.encode()])
+    functions, table = [], DescriptorTable.from_batches(MANIFEST, [BATCH.encode()])
     counter = PublisherCounter(SimpleNamespace(run_in_worker=run_in_worker, get_time=lambda: 0))
     replica = SimpleNamespace(
         machine=MACHINE, state=SimpleNamespace(interval=KEY_SPACE, table=table)

@@ -17,7 +17,7 @@ from topicring.model.vectors import Vectors
 # A stored structure of another version is built again.
 STRUCTURE_VERSION = 1
 # Up to this width, a search needs the vectors in memory.
-MAX_HOT_DIMENSIONS = 32
+MAX_HOT_DIMENSIONS = 1024
 
 
 def compute_structure_bytes(row_count: int, dimensions: int) -> int:

@@ -57,7 +57,7 @@ class RecordPublisher:
                 impairments.append((state.member.id, state.impairment))
         table = replica.state.table  # During a handoff, it also has rows outside the interval.
         share = record.load.descriptor_count / max(1, table.row_count)
-        byte_count, memory_bytes = table.estimate_bytes()
+        byte_count, memory_bytes, *_ = table.estimate_sizes()
         load = msgspec.structs.replace(
             record.load,
             byte_count=round(share * byte_count),

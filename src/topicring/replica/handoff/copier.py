@@ -22,6 +22,7 @@ from topicring.protocol.request_records import group_records
 from topicring.protocol.steps import Handoff, Seal, Stage
 from topicring.raft.core.window import SendWindow
 from topicring.replica.group_caller import ATTEMPT_TIMEOUT
+from topicring.replica.reads.cold import read_rows
 from topicring.replica.state.history import MAX_RECORD_ROWS
 from topicring.replica.state.range_state import RangeState
 from topicring.runtime.environment import Runtime
@@ -72,7 +73,7 @@ class Copier:
     async def copy_interval(self) -> None:
         record_groups = self._export_records()
         start, end = self._handoff.interval.start, self._handoff.interval.end
-        while start < end and len(rows := self._scan_rows(Interval(start, end))):
+        while start < end and len(rows := await self._scan_rows(Interval(start, end))):
             await self._send_stages(rows, b"", await self._read_record_group(record_groups))
             start = increment_key(rows.get_key(len(rows) - 1))
         await self._send_records(record_groups)
@@ -93,7 +94,8 @@ class Copier:
         step = min(ROWS_PER_STAGE, ROW_BYTES_PER_STAGE // mean_row_bytes)
         for offset in range(0, len(keys), step):
             changed_keys = keys[offset : offset + step]
-            rows = self._state.table.get_rows(changed_keys.tobytes())
+            selection = self._state.table.select_keys(changed_keys.tobytes())
+            rows = await read_rows(self._runtime, selection)
             deleted_keys = _subtract_keys(changed_keys, rows.keys)
             await self._send_stages(
                 rows, deleted_keys, await self._read_record_group(record_groups)
@@ -113,8 +115,11 @@ class Copier:
             self._state.history.evicted_spans,
         )
 
-    def _scan_rows(self, interval: Interval) -> DescriptorBatch:
-        return self._state.table.scan(interval, ROWS_PER_STAGE, max_bytes=ROW_BYTES_PER_STAGE)
+    async def _scan_rows(self, interval: Interval) -> DescriptorBatch:
+        page = self._state.table.select_page(
+            interval, ROWS_PER_STAGE, max_bytes=ROW_BYTES_PER_STAGE
+        )
+        return await read_rows(self._runtime, page)
 
     def _get_max_stage_bytes(self) -> int:
         return min(MAX_WRITE_BYTES, self._window.max_bytes // 2)

@@ -15,12 +15,12 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from topicring.curve.interval import Interval
-from topicring.index.table import HITS_DECODER
 from topicring.index.view import FilteredHits, TableView
 from topicring.model.errors import OverloadedError
 from topicring.model.query import Query
 from topicring.protocol.commands import Write
 from topicring.protocol.replica_messages import (
+    HITS_DECODER,
     ClientSelectRequest,
     LeaseClaim,
     Redirect,
@@ -28,6 +28,7 @@ from topicring.protocol.replica_messages import (
     SelectRequest,
 )
 from topicring.replica.context import ReplicaContext
+from topicring.replica.reads.cold import convert_disk_error
 from topicring.replica.reads.freshness import (
     Pending,
     find_readable_interval,
@@ -36,6 +37,7 @@ from topicring.replica.reads.freshness import (
 )
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import cancel_tasks
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 
 # In the units of `index.filtered_search`: 0.5 to 1 ms.
 SLICE_WORK = 30_000
@@ -195,6 +197,8 @@ class FilteredSearchService:
                 raise OverloadedError(
                     f"a costly query did not finish in {request.timeout:.3g} s"
                 ) from None
+        except (CorruptDataError, DiskFailedError) as error:
+            raise convert_disk_error(error) from error
         finally:
             self._view_count -= 1
             client.view_count -= 1

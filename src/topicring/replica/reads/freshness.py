@@ -16,11 +16,11 @@ from typing import Protocol, TypeVar
 
 import numpy as np
 
-from topicring.curve.interval import KEY_BYTES, Interval, increment_key
-from topicring.model.batch import DescriptorBatch, compute_payload_digests
-from topicring.model.descriptor import encode_payload_prefix, encode_source_field
+from topicring.curve.interval import Interval
+from topicring.index.hits import PendingHits
+from topicring.model.descriptor import encode_payload_prefix
 from topicring.model.errors import UnavailableError
-from topicring.model.keys import KEY_STRING, decode_keys, search_keys
+from topicring.model.keys import KEY_STRING
 from topicring.model.ring import COPY_COUNT
 from topicring.protocol.commands import DecodedCommand, Write
 from topicring.protocol.replica_messages import (
@@ -31,7 +31,6 @@ from topicring.protocol.replica_messages import (
     NarrowScanRequest,
     RawHit,
     Redirect,
-    ScanReply,
     ScanRequest,
     SearchRequest,
     SelectRequest,
@@ -42,7 +41,6 @@ from topicring.raft.core import rules
 from topicring.replica.replica import Replica
 from topicring.replica.state.range_state import RangeState, remove_edge
 
-MAX_SCAN_BYTES = 1 << 20
 # Up to this many deleted keys, searching their bytes costs less than a NumPy call.
 _MAX_UNSORTED_KEYS = 16
 # With less time to its deadline, a lease would probably fail the coordinator's check.
@@ -200,12 +198,14 @@ def find_readable_interval(state: RangeState, pending: Pending) -> Interval | No
 
 def search_table(
     state: RangeState, pending: Pending, request: SearchRequest, interval: Interval
-) -> list[RawHit] | None:
-    hits = state.table.search(request.vector, request.k, request.radius, interval)
-    radius = hits[-1][0] if len(hits) == request.k else request.radius
-    if pending and may_change_hits(state, pending, request.vector, hits, radius):
-        return None
-    return hits
+) -> list[RawHit] | PendingHits | None:
+    result = state.table.search(request.vector, request.k, request.radius, interval)
+    if pending:
+        hits = result.hits if isinstance(result, PendingHits) else result
+        radius = hits[-1][0] if len(hits) == request.k else request.radius
+        if may_change_hits(state, pending, request.vector, hits, radius):
+            return None
+    return result
 
 
 def may_change_hits(
@@ -226,10 +226,10 @@ def may_change_hits(
 def _may_delete_hit(deletion: Write, hits: list[RawHit]) -> bool:
     if deletion.row_count <= _MAX_UNSORTED_KEYS:
         return any(key in deletion.keys for _, key, _ in hits)
-    return _has_any_key(deletion, b"".join([key for _, key, _ in hits]))
+    return has_any_key(deletion, b"".join([key for _, key, _ in hits]))
 
 
-def _has_any_key(write: Write, key_data: bytes) -> bool:
+def has_any_key(write: Write, key_data: bytes) -> bool:
     written, keys = np.frombuffer(write.keys, KEY_STRING), np.frombuffer(key_data, KEY_STRING)
     return bool((written.take(written.searchsorted(keys), mode="clip") == keys).any())
 
@@ -251,43 +251,3 @@ def may_add_marker(pending: Pending, keys: Collection[bytes]) -> bool:
         isinstance(command, Write) and command.kind is WriteKind.MARKER and command.keys in keys
         for command in pending
     )
-
-
-def scan_table(
-    state: RangeState, pending: Pending, request: ScanRequest, interval: Interval
-) -> ScanReply | None:
-    limit, end = request.limit, interval.end
-    if isinstance(request, NarrowScanRequest) and request.keys is not None:
-        key_count = search_keys(decode_keys(request.keys), end)
-        rows = state.table.get_rows(request.keys[: key_count * KEY_BYTES])
-        if rows.byte_count > MAX_SCAN_BYTES:
-            rows = next(rows.split(MAX_SCAN_BYTES))
-            end = increment_key(rows.get_key(-1))
-    else:
-        rows = state.table.scan(interval, limit, request.publisher, request.source, MAX_SCAN_BYTES)
-        if len(rows) == limit or rows.byte_count >= MAX_SCAN_BYTES:
-            end = increment_key(rows.get_key(-1))
-    if isinstance(request, NarrowScanRequest) and request.returns_digests:
-        rows = DescriptorBatch.from_digests(rows.key_data, compute_payload_digests(rows))
-    answered = Interval(interval.start, end)
-    for command in pending:
-        if not isinstance(command, Write) or not command.get_span().overlaps(answered):
-            continue
-        if command.rows is None:
-            if _has_any_key(command, rows.key_data):
-                return None
-        elif _may_add_match(command.rows, request, answered):
-            return None
-    return ScanReply(rows.encode(), end)
-
-
-def _may_add_match(rows: DescriptorBatch, request: ScanRequest, interval: Interval) -> bool:
-    """A key determines its publisher and source, so a row that replaces a match is one too."""
-    keys = decode_keys(rows.key_data)
-    start, stop = search_keys(keys, interval.start), search_keys(keys, interval.end)
-    field = b""
-    if request.source is not None:
-        field = encode_source_field(request.source)
-    elif request.publisher is not None:
-        field = encode_payload_prefix(request.publisher)
-    return start < stop and rows.payloads.find(field, *rows.offsets[[start, stop]].tolist()) >= 0

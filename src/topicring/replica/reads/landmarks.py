@@ -16,6 +16,7 @@ from topicring.model.ring import RangeRecord
 from topicring.model.vectors import Vectors
 from topicring.protocol.replica_messages import Landmarks
 from topicring.replica.context import ReplicaContext
+from topicring.replica.reads.cold import load_from_disk
 
 # Over all ranges. A coordinator holds about this many: 1.4 MB at 16 dimensions.
 TOTAL_LANDMARK_COUNT = 20_000
@@ -67,20 +68,23 @@ class LandmarkBuilder:
     async def _build_landmarks(self, table: DescriptorTable) -> tuple[bytes, float]:
         context = self._context
         count = compute_landmark_count(len(context.directory.range_map.get_records(KEY_SPACE)))
-        sample = table.sample_vectors(SAMPLE_ROWS_PER_LANDMARK * count)
+        sample = await self._sample_vectors(table, SAMPLE_ROWS_PER_LANDMARK * count)
         count = min(count, math.ceil(len(sample) / SAMPLE_ROWS_PER_LANDMARK))
         points = await context.runtime.run_in_worker(lambda: choose_landmarks(sample, count))
         is_cosine = context.manifest.metric == "cosine"
         data = encode_landmarks(points, await _measure_radii(table, points, LANDMARK_K), is_cosine)
-        rows = table.sample_vectors(CALIBRATION_ROW_COUNT)
+        rows = await self._sample_vectors(table, CALIBRATION_ROW_COUNT)
         radii = await _measure_radii(table, rows, LANDMARK_K + 1)  # A row finds itself too.
         return data, compute_radius_factor(rows, radii, data, is_cosine)
+
+    async def _sample_vectors(self, table: DescriptorTable, count: int) -> Vectors:
+        rows = table.sample_rows(KEY_SPACE, count)
+        return await load_from_disk(self._context.runtime, rows.read_vectors)
 
 
 async def _measure_radii(table: DescriptorTable, vectors: Vectors, k: int) -> list[float]:
     radii = []
     for vector in vectors:
-        hits = table.search(vector.tobytes(), k, math.inf, KEY_SPACE)
-        radii.append(hits[-1][0] if hits else math.inf)
+        radii.append(table.find_radius(vector.tobytes(), k, KEY_SPACE))
         await asyncio.sleep(0)  # Queries go on between the searches.
     return radii

@@ -1,9 +1,9 @@
 """A replica's counts of descriptors by publisher."""
 
 import asyncio
+from collections import Counter
 
 from topicring.curve.interval import Interval
-from topicring.index.publishers import count_publisher, count_publishers
 from topicring.model.errors import UnavailableError
 from topicring.replica.reads.freshness import LACKS_COPIES, may_change_count
 from topicring.replica.replica import Replica
@@ -29,16 +29,20 @@ class PublisherCounter:
             if (owned := replica.state.interval) is None or not owned.covers(interval):
                 raise UnavailableError(f"the replica no longer holds {interval}")
             # The state may have changed since the caller's check of its freshness.
-            if may_change_count(replica.machine.list_unacknowledged(), publisher):
+            machine = replica.machine
+            if not machine.can_list_unacknowledged() or may_change_count(
+                machine.list_unacknowledged(), publisher
+            ):
                 raise UnavailableError(LACKS_COPIES)
             if publisher is not None:
-                spans = replica.state.table.capture_spans(interval)
-                count = await self._runtime.run_in_worker(lambda: count_publisher(spans, publisher))
-                return {publisher: count}
+                return {publisher: (await self._count_publishers(replica, interval))[publisher]}
             if interval != self._interval or self._completed_sequence <= stale_sequence:
                 self._started_sequence += 1
-                spans = replica.state.table.capture_spans(interval)
-                counts = await self._runtime.run_in_worker(lambda: count_publishers(spans))
+                counts = dict(await self._count_publishers(replica, interval))
                 self._interval, self._counts = interval, counts
                 self._completed_sequence = self._started_sequence
             return self._counts
+
+    async def _count_publishers(self, replica: Replica, interval: Interval) -> Counter[str]:
+        capture = replica.state.table.capture(interval)
+        return await self._runtime.run_in_worker(capture.count_publishers)

@@ -6,7 +6,6 @@ reports that it does not know about earlier ones. `coordinator/deletions.py` has
 
 from collections.abc import Iterable
 
-from topicring.model.descriptor import read_publisher
 from topicring.model.ring import GroupId
 from topicring.protocol.commands import DecodedCommand, Takeover, Write
 from topicring.protocol.replica_messages import RowOutcome, WriteKind
@@ -67,9 +66,8 @@ def find_affected_names(state: RangeState, command: DecodedCommand) -> Iterable[
         return ()
     if command.publisher is not None:
         return (command.publisher,)
-    rows = state.table.get_rows(command.keys)  # An administrator deletes anyone's.
-    offsets = rows.offsets[:-1].tolist()
-    return dict.fromkeys(read_publisher(rows.payloads, offset) for offset in offsets)
+    # An administrator deletes anyone's.
+    return dict.fromkeys(state.table.select_keys(command.keys).gather_publishers())
 
 
 def may_change_deletions(pending: Iterable[DecodedCommand]) -> bool:

@@ -23,6 +23,7 @@ from topicring.replica.handoff.transitions import apply_source_step, apply_targe
 from topicring.replica.state.deletions import RecentDeletions, find_affected_names
 from topicring.replica.state.range_state import RangeState
 from topicring.replica.state.takeover import apply_takeover
+from topicring.storage.errors import CorruptDataError
 
 
 class RangeMachine:
@@ -32,8 +33,8 @@ class RangeMachine:
         self.state = RangeState(manifest)
         # Appended but unapplied, by log index. Any of them may already be acknowledged.
         self.pending: dict[int, DecodedCommand] = {}
-        # Applied writes that may be on fewer than 3 disks, by log index. None stands for all the
-        # writes in a snapshot. Those that have since reached 3 are removed lazily.
+        # Applied writes that may be on fewer than 3 disks, by log index. None stands for writes
+        # with unknown rows, as in a snapshot. Those that have since reached 3 are removed lazily.
         self.unacknowledged: dict[int, Write | None] = {}
         self.get_acknowledged_index: Callable[[], int] = lambda: sys.maxsize
         # Set by a leader while it copies an interval: collects the writes that the copy may miss.
@@ -83,7 +84,7 @@ class RangeMachine:
         return floor is not None and max(floor, self.state.history.dropped_change_index) <= index
 
     def can_list_unacknowledged(self) -> bool:
-        """Return False while the installed snapshot may have a write from fewer than 3 disks."""
+        """Return False while a write with unknown rows may be on fewer than 3 disks."""
         self._prune_unacknowledged()
         return all(self.unacknowledged.values())
 
@@ -102,14 +103,23 @@ class RangeMachine:
         if self.unacknowledged:
             self._prune_unacknowledged()
         if index > self.get_acknowledged_index():
-            # An applied deletion affects the reads that a registration of its rows would.
-            if write.rows is None and len(rows := self.state.table.get_rows(write.keys)):
-                write = msgspec.structs.replace(write, rows=rows)
-            self.unacknowledged[index] = write
+            self.unacknowledged[index] = write if write.rows else self._describe_deletion(write)
+
+    def _describe_deletion(self, deletion: Write) -> Write | None:
+        """An applied deletion affects the reads that a registration of its rows would.
+
+        Return None if their vectors are not cached, so that it affects all reads.
+        """
+        if not len(rows := self.state.table.select_keys(deletion.keys)):
+            return deletion
+        try:
+            return msgspec.structs.replace(deletion, rows=rows.read_stubs(may_block=False))
+        except (BlockingIOError, CorruptDataError):
+            return None
 
     def estimate_size(self) -> StateSize:
-        table, history = self.state.table.estimate_bytes(), self.state.history.estimate_bytes()
-        return StateSize(table[0] + history[0], table[1] + history[1])
+        table, history = self.state.table.estimate_sizes(), self.state.history.estimate_bytes()
+        return StateSize(table.encoded_bytes + history[0], table.memory_bytes + history[1])
 
     def capture_snapshot(self) -> Iterator[bytes]:
         return self.state.capture_snapshot()

@@ -120,7 +120,7 @@ class RangeState:
                 msgspec.msgpack.encode,
                 group_records(history.export_records(), _HISTORY_CHUNK_BYTES),
             ),
-            self.table.capture_chunks(),
+            self.table.capture().export_batches(),
         )
 
     @classmethod
@@ -149,7 +149,7 @@ class RangeState:
         while state.history.request_count < header.request_count:
             records = msgspec.msgpack.decode(next(remaining, b""), type=dict[bytes, bytes])
             state.history.import_records(records)
-        state.table = DescriptorTable.from_chunks(manifest, remaining)
+        state.table = DescriptorTable.from_batches(manifest, remaining)
         return state
 
 

@@ -101,7 +101,7 @@ def find_superseded_rows(
             is_overwritten[rows[is_written & differs]] = True
 
     if withdrawn_keys := condition.withdrawn_keys:
-        stored_keys = state.table.get_rows(withdrawn_keys).key_data
+        stored_keys = state.table.select_keys(withdrawn_keys).gather_key_data()
         is_superseded |= _match_keys(write, withdrawn_keys) & ~_match_keys(write, stored_keys)
     if not (is_superseded.any() or is_overwritten.any()):
         return None

@@ -7,7 +7,6 @@ only the publishers that filled it.
 import math
 from collections.abc import Iterable
 
-from topicring.model.descriptor import read_publisher
 from topicring.model.errors import OverloadedError
 from topicring.model.keys import split_keys
 from topicring.protocol.commands import DecodedCommand, Write
@@ -65,11 +64,12 @@ def count_matched_keys(
     state: RangeState, pending: Iterable[DecodedCommand], deletion: Write, new_keys: bytes
 ) -> int:
     """Return how many descriptors the `new_keys` of `deletion` would remove."""
-    rows = state.table.get_rows(new_keys)
+    rows = state.table.select_keys(new_keys)
+    keys = split_keys(rows.gather_key_data())
     matched_keys = {
         key
-        for key, offset in zip(split_keys(rows.key_data), rows.offsets.tolist(), strict=False)
-        if deletion.publisher in (None, read_publisher(rows.payloads, offset))
+        for key, publisher in zip(keys, rows.gather_publishers(), strict=True)
+        if deletion.publisher in (None, publisher)
     }
     span = deletion.get_span()
     for each in pending:

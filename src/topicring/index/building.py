@@ -1,0 +1,353 @@
+"""Builds a segment: from a batch, from a stream of batches, or by a merge of other segments."""
+
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.curve.jit import compile_kernel
+from topicring.index.blocks import BlockWriter, MemoryBlocks
+from topicring.index.columns import (
+    INSIDE_BOUNDS,
+    MAX_INLINE_BYTES,
+    OUTSIDE_BOUNDS,
+    HotArrays,
+    KeyWords,
+)
+from topicring.index.compression import SAMPLE_BYTES, Dictionary, choose_dictionary
+from topicring.index.keys import HASH_MULTIPLIER, hash_key
+from topicring.index.records import (
+    RECORD_HEADER_BYTES,
+    encode_records,
+    find_source_field,
+    hash_bytes,
+)
+from topicring.index.row_selection import RowSelection, compute_digests
+from topicring.index.rows import BLOOM_ROWS_PER_WORD, fill_bloom_filter
+from topicring.index.search.structure import build_structure
+from topicring.index.segment import (
+    ColdPart,
+    Segment,
+    allocate_array,
+    allocate_search_arrays,
+    are_vectors_cold,
+)
+from topicring.index.segment_file import PAYLOAD_BLOCK_BYTES, finish_segment_file
+from topicring.index.spans import (
+    Bytes,
+    Offsets,
+    Spans,
+    compute_offsets,
+    copy_bytes,
+    to_int64,
+    view_read_only,
+)
+from topicring.model.batch import DescriptorBatch
+from topicring.model.vectors import Vectors
+from topicring.storage.files import FileStore
+
+# A segment with a larger cold part is written to a file as it is built, if there is a store.
+MAX_RESIDENT_BYTES = 8 << 20
+# Smaller segments are soon merged again, and their share of a large table is small.
+MIN_COMPRESSED_BYTES = 32 << 20
+_CHUNK_BYTES = 2 << 20  # Of payloads that a merge holds at a time.
+
+
+class _RowData(NamedTuple):
+    """What a build needs of the rows, apart from their cold payloads. Each array concatenates."""
+
+    keys: KeyWords
+    vectors: Vectors
+    states: Bytes
+    checksums: NDArray[np.uint32]
+    source_hashes: NDArray[np.uint32]
+    payload_lengths: NDArray[np.uint16]
+    head_lengths: Bytes
+    heads: Bytes  # See `index.records`.
+    cold_digests: NDArray[np.uint64]
+
+
+class _RecordWriter:
+    """Collects the records of a segment's cold payloads: in memory, or in a file once many."""
+
+    def __init__(self, store: FileStore | None, dictionary: Dictionary | None) -> None:
+        self.dictionary = dictionary
+        self.block_writer: BlockWriter | None = None
+        self.parts: list[Bytes] = []  # Until there is a `block_writer`.
+        self.lengths = [np.empty(0, np.int64)]
+        self._store = store
+        self._byte_count = 0
+
+    def write_payloads(self, payloads: Spans) -> None:
+        if len(payloads.lengths):
+            dictionary = self.dictionary
+            self.write_records(dictionary.compress_payloads(payloads) if dictionary else payloads)
+
+    def write_records(self, records: Spans) -> None:
+        self.parts.append(data := records.concatenate())
+        self.lengths.append(records.lengths)
+        self.count_bytes(len(data))
+
+    def count_bytes(self, byte_count: int) -> None:
+        """Count `byte_count` toward the cold part, and write the records if it is large."""
+        self._byte_count += byte_count
+        if self._store is not None and self._byte_count > MAX_RESIDENT_BYTES:
+            if self.block_writer is None:
+                self.block_writer = BlockWriter(self._store.create_file(), PAYLOAD_BLOCK_BYTES)
+            while self.parts:
+                self.block_writer.write(self.parts.pop(0))
+
+
+def build_segment(
+    batches: Iterable[DescriptorBatch], bounds: tuple[float, float], store: FileStore | None = None
+) -> Segment:
+    """Return the segment of non-empty `batches`, whose keys ascend. It blocks on `store`."""
+    described: Iterator[tuple[_RowData, Spans]] = (_describe_batch(b, bounds) for b in batches)
+    dictionary = None
+    if store is not None:
+        dictionary, described = _choose_stream_dictionary(described)
+    writer, parts = _RecordWriter(store, dictionary), []
+    for part, cold_payloads in described:
+        parts.append(part)
+        writer.write_payloads(cold_payloads)
+    row_count, dimensions = sum(len(part.keys) for part in parts), parts[0].vectors.shape[1]
+    structure, keys, vectors = _allocate_rows(row_count, dimensions)
+    columns = list(zip(*parts, strict=True))
+    parts.clear()
+    arrays = [np.concatenate(columns.pop(0), out=target) for target in (keys, vectors)]
+    arrays += map(_concatenate_arrays, columns)
+    columns.clear()
+    return _finish_segment(_RowData(*arrays), structure, writer)  # type: ignore[arg-type]
+
+
+def merge_segments(
+    selection: RowSelection, store: FileStore | None, dictionaries: Sequence[Dictionary]
+) -> Segment:
+    """Return a segment of the selected rows, all marked as deleted. This may block.
+
+    If it is compressed, it uses the first of `dictionaries` that suits it.
+    """
+    payload_lengths = selection.gather_column("payload_lengths")
+    cold = selection.take(np.flatnonzero(payload_lengths > MAX_INLINE_BYTES))
+    offsets = compute_offsets(payload_lengths[payload_lengths > MAX_INLINE_BYTES])
+    dictionary = None
+    if store is not None and offsets[-1] >= MIN_COMPRESSED_BYTES:
+        sample = cold.take(np.arange(0, len(cold), 1 + offsets[-1] // SAMPLE_BYTES))
+        dictionary = choose_dictionary(sample.read_payloads(), dictionaries)
+    writer = _RecordWriter(store, dictionary)
+    cuts = np.unique(offsets.searchsorted([*range(0, offsets[-1], _CHUNK_BYTES), offsets[-1]]))
+    for start, stop in itertools.pairwise(cuts.tolist()):
+        writer.write_records(_read_records(cold.slice(start, stop), dictionary))
+    structure, keys, vectors = _allocate_rows(len(selection), selection.dimensions)
+    heads = selection.gather_heads()
+    rows = _RowData(
+        selection.gather_keys(keys),
+        selection.read_vectors(target=vectors),
+        allocate_array(len(selection), np.uint8),
+        selection.gather_column("checksums"),
+        selection.gather_column("source_hashes"),
+        payload_lengths,
+        heads.lengths.astype(np.uint8),
+        heads.data,
+        cold.gather_cold_digests(),
+    )
+    return _finish_segment(rows, structure, writer)
+
+
+def _read_records(rows: RowSelection, dictionary: Dictionary | None) -> Spans:
+    """Return the records of the cold `rows` for `dictionary`. It copies those that use it."""
+    lengths, sources = np.empty(len(rows), np.int64), []
+    for segment, segment_rows, positions in rows.parts:
+        if segment.dictionary is dictionary:
+            records = segment.read_cold_records(segment_rows)
+        else:
+            records = segment.read_cold_payloads(segment_rows)
+            records = dictionary.compress_payloads(records) if dictionary else records
+        lengths[positions] = records.lengths
+        sources.append((records, positions))
+    if len(sources) == 1:
+        return sources[0][0]
+    offsets = compute_offsets(lengths)
+    data = np.empty(offsets[-1], np.uint8)
+    for records, positions in sources:
+        records.copy_to(data, offsets[positions])
+    return Spans.from_lengths(data, lengths)
+
+
+def _choose_stream_dictionary(
+    described: Iterator[tuple[_RowData, Spans]],
+) -> tuple[Dictionary | None, Iterator[tuple[_RowData, Spans]]]:
+    """Read ahead until compression is due. Also return an iterator over all of `described`."""
+    head, byte_count, dictionary = [], 0, None
+    for part, payloads in described:
+        head.append((part, Spans.from_lengths(payloads.concatenate(), payloads.lengths)))
+        byte_count += len(head[-1][1].data)
+        if byte_count >= MIN_COMPRESSED_BYTES:
+            step = 1 + byte_count // SAMPLE_BYTES
+            samples = [payloads.slice(step) for _, payloads in head]
+            data = np.concatenate([sample.concatenate() for sample in samples])
+            lengths = np.concatenate([sample.lengths for sample in samples])
+            dictionary = choose_dictionary(Spans.from_lengths(data, lengths), ())
+            break
+    head.reverse()
+    return dictionary, itertools.chain((head.pop() for _ in range(len(head))), described)
+
+
+def _allocate_rows(row_count: int, dimensions: int) -> tuple[Bytes, KeyWords, Vectors]:
+    """Like `allocate_search_arrays`, with space for cold vectors too."""
+    structure, keys, vectors = allocate_search_arrays(row_count, dimensions)
+    if not vectors.size:
+        vectors = allocate_array(row_count * dimensions, np.float32).reshape(-1, dimensions)
+    return structure, keys, vectors
+
+
+def _concatenate_arrays(arrays: Sequence[NDArray[Any]]) -> NDArray[Any]:
+    if len(arrays) == 1:
+        return arrays[0]
+    return np.concatenate(arrays, out=allocate_array(sum(map(len, arrays)), arrays[0].dtype))
+
+
+def _finish_segment(rows: _RowData, structure: Bytes, writer: _RecordWriter) -> Segment:
+    row_count, dimensions = rows.vectors.shape
+    build_structure(rows.vectors, structure)
+    bloom_filter = allocate_array(-(-row_count // BLOOM_ROWS_PER_WORD), np.uint64)
+    fill_bloom_filter(rows.keys, bloom_filter)
+    publisher_ids, locations = (allocate_array(row_count, np.uint32) for _ in range(2))
+    scratch = allocate_array(len(rows.heads) + RECORD_HEADER_BYTES * row_count, np.uint8)
+    template_offsets, templates, record_bytes = encode_records(
+        view_read_only(rows.heads),
+        rows.head_lengths,
+        rows.payload_lengths,
+        publisher_ids,
+        locations,
+        scratch,
+    )
+    records = allocate_array(record_bytes, np.uint8)
+    records[:] = scratch[:record_bytes]
+    is_wide = are_vectors_cold(dimensions)
+    arrays = HotArrays(
+        rows.keys,
+        np.empty((row_count, 0), np.float32) if is_wide else rows.vectors,
+        rows.checksums,
+        bloom_filter,
+        rows.source_hashes,
+        _order_by_source(rows.source_hashes),
+        rows.payload_lengths,
+        publisher_ids,
+        template_offsets,
+        templates,
+        locations,
+        records,
+        compute_offsets(np.concatenate(writer.lengths)).astype(np.uint32),
+        rows.cold_digests,
+    )
+    writer.count_bytes(rows.vectors.nbytes if is_wide else 0)
+    cold = ColdPart(
+        MemoryBlocks(_concatenate_arrays(writer.parts or [np.empty(0, np.uint8)])),
+        MemoryBlocks(rows.vectors.reshape(-1).view(np.uint8)) if is_wide else None,
+        None,
+    )
+    segment = Segment(dimensions, arrays, structure, rows.states, cold, writer.dictionary)
+    if writer.block_writer is not None:
+        finish_segment_file(segment, writer.block_writer)
+    return segment
+
+
+def _order_by_source(source_hashes: NDArray[np.uint32]) -> NDArray[np.uint32]:
+    entries = allocate_array(len(source_hashes), np.uint64)
+    halves = entries.view(np.uint32).reshape(-1, 2)
+    halves[:, 0], halves[:, 1] = np.arange(len(entries), dtype=np.uint32), source_hashes
+    entries.sort()
+    order = allocate_array(len(entries), np.uint32)
+    order[:] = halves[:, 0]
+    return order
+
+
+def _describe_batch(batch: DescriptorBatch, bounds: tuple[float, float]) -> tuple[_RowData, Spans]:
+    """Return the rows of `batch`, and their cold payloads."""
+    keys, vectors = batch.keys.view(np.uint64), batch.vectors
+    payloads = np.frombuffer(batch.payloads, np.uint8)
+    *columns, starts, lengths = _describe_rows(keys, vectors, batch.offsets, payloads, bounds)
+    cold_payloads = Spans(payloads, starts, lengths)
+    return _RowData(keys, vectors, *columns, compute_digests(cold_payloads)), cold_payloads  # type: ignore[arg-type,call-arg]
+
+
+@compile_kernel(nogil=True)
+def _describe_rows(
+    keys: KeyWords,
+    vectors: Vectors,
+    offsets: NDArray[np.uint32],
+    payloads: Bytes,
+    bounds: tuple[float, float],
+) -> tuple[
+    Bytes,
+    NDArray[np.uint32],
+    NDArray[np.uint32],
+    NDArray[np.uint16],
+    Bytes,
+    Bytes,
+    Offsets,
+    Offsets,
+]:
+    """Return `_RowData` from `states` to `heads`, and the cold payloads' starts and lengths."""
+    row_count = len(keys)
+    states, head_lengths = np.empty(row_count, np.uint8), np.empty(row_count, np.uint8)
+    source_hashes, lengths = np.empty(row_count, np.uint32), np.empty(row_count, np.uint16)
+    cold_starts, cold_lengths = np.empty(row_count, np.int64), np.empty(row_count, np.int64)
+    head_bytes = cold_count = 0
+    for row in range(row_count):
+        is_inside = True
+        for axis in range(vectors.shape[1]):
+            is_inside &= (bounds[0] <= vectors[row, axis]) & (vectors[row, axis] <= bounds[1])
+        states[row] = INSIDE_BOUNDS if is_inside else OUTSIDE_BOUNDS
+        start, stop = to_int64(offsets[row]), to_int64(offsets[row + 1])
+        source_start, source_stop = find_source_field(payloads, start, stop)
+        source_hashes[row] = hash_bytes(payloads, source_start, source_stop)
+        lengths[row] = stop - start
+        if stop - start > MAX_INLINE_BYTES:
+            cold_starts[cold_count], cold_lengths[cold_count] = start, stop - start
+            cold_count += 1
+            stop = source_start
+        head_lengths[row] = stop - start
+        head_bytes += stop - start
+    heads, head_bytes = np.empty(head_bytes, np.uint8), 0
+    for row in range(row_count):
+        start = to_int64(offsets[row])
+        head_bytes = copy_bytes(payloads, start, start + head_lengths[row], heads, head_bytes)
+    checksums = _compute_checksums(keys, offsets, payloads)
+    cold_spans = cold_starts[:cold_count], cold_lengths[:cold_count]
+    return states, checksums, source_hashes, lengths, head_lengths, heads, *cold_spans
+
+
+@compile_kernel()
+def _compute_checksums(
+    keys: KeyWords, offsets: NDArray[np.uint32], payloads: Bytes
+) -> NDArray[np.uint32]:
+    """Return each row's term of a handoff's Seal, which release 0.5 computes in the same way.
+
+    Each byte waits for the previous one's multiplication, so four rows advance together.
+    """
+    states, positions = np.empty(len(keys), np.uint64), offsets[:-1].astype(np.uint64)
+    for row in range(len(keys)):
+        states[row] = hash_key(keys, row)
+    for row in range(0, len(keys) - 3, 4):
+        a, b, c, d = states[row], states[row + 1], states[row + 2], states[row + 3]
+        i, j, k, m = positions[row], positions[row + 1], positions[row + 2], positions[row + 3]
+        count = min(j - i, k - j, m - k, np.uint64(offsets[row + 4]) - m)
+        for step in range(count):
+            a = (a ^ payloads[i + np.uint64(step)]) * HASH_MULTIPLIER
+            b = (b ^ payloads[j + np.uint64(step)]) * HASH_MULTIPLIER
+            c = (c ^ payloads[k + np.uint64(step)]) * HASH_MULTIPLIER
+            d = (d ^ payloads[m + np.uint64(step)]) * HASH_MULTIPLIER
+        states[row], states[row + 1], states[row + 2], states[row + 3] = a, b, c, d
+        for lane in range(4):
+            positions[row + lane] += count
+    checksums = np.empty(len(keys), np.uint32)
+    for row in range(len(keys)):
+        state = states[row]
+        for offset in range(to_int64(positions[row]), to_int64(offsets[row + 1])):
+            state = (state ^ payloads[np.uint64(offset)]) * HASH_MULTIPLIER
+        checksums[row] = state >> np.uint64(32)
+    return checksums
