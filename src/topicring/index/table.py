@@ -14,7 +14,7 @@ import numpy as np
 from topicring.curve.interval import KEY_SPACE, Interval, increment_key
 from topicring.curve.jit import bind_kernel
 from topicring.index.buffer import MAX_SEARCHED_ROWS, WriteBuffer
-from topicring.index.building import MAX_RESIDENT_BYTES, build_segment
+from topicring.index.building import build_segment
 from topicring.index.capture import Span, TableCapture, open_segments
 from topicring.index.columns import OUTSIDE_BOUNDS
 from topicring.index.compaction import Compaction
@@ -41,11 +41,9 @@ from topicring.model.keys import are_keys_ascending, count_keys, split_keys
 from topicring.model.manifest import Manifest
 from topicring.model.query import Query
 from topicring.protocol.replica_messages import HITS_DECODER, RawHit
-from topicring.storage.files import Content, FileStore
+from topicring.storage.files import Content, FileStore, StoredFile
 
 MAX_SEARCH_HITS = 1 << 20  # Bounds the memory of one search.
-# Merges usually keep the payloads in memory far below this.
-MAX_RESIDENT_COLD_BYTES = 8 * MAX_RESIDENT_BYTES
 # A flush itself merges segments below this size: that costs less than a switch of threads.
 _INLINE_MERGE_ROWS = 128
 # Of a merge's temporary arrays, for each row.
@@ -132,11 +130,8 @@ class DescriptorTable:
     def row_count(self) -> int:
         return len(self._buffer.live_rows) + sum(segment.live_count for segment in self._segments)
 
-    @property
-    def needs_checkpoint(self) -> bool:
-        """Whether too many payloads are in memory because their segments have no file."""
-        resident_bytes = sum(each.cold_bytes for each in self._segments if each.cold.file is None)
-        return resident_bytes > MAX_RESIDENT_COLD_BYTES
+    def list_files(self) -> list[StoredFile]:
+        return [file for segment in self._segments if (file := segment.cold.file)]
 
     def estimate_sizes(self) -> TableSizes:
         buffer = self._buffer
