@@ -252,8 +252,11 @@ class DescriptorTable:
         self._check_vector(vector)
         return self._is_any_within(vector, vector_data, radius, self._is_cosine)
 
-    def select_keys(self, keys: bytes) -> RowSelection:
-        """Return the rows of those concatenated `keys` that are present, in key order."""
+    def select_keys(self, keys: bytes, max_bytes: int = sys.maxsize) -> RowSelection:
+        """Return the rows of those concatenated `keys` that are present, in key order.
+
+        They end early with the row that takes their size to `max_bytes`.
+        """
         count_keys(keys)
         if self._is_any_buffered(keys):
             self._flush_buffer()
@@ -262,7 +265,7 @@ class DescriptorTable:
             rows = find_rows(segment.columns, keys)
             if len(rows := rows[rows != ABSENT_ROW]):
                 sources.append((segment, np.unique(rows)))
-        return RowSelection.merge(self._dimensions, sources)
+        return RowSelection.merge(self._dimensions, sources, max_bytes=max_bytes)
 
     def get_rows(self, keys: bytes) -> DescriptorBatch:
         """Read the rows of `select_keys`. This blocks."""
@@ -309,13 +312,6 @@ class DescriptorTable:
     ) -> DescriptorBatch:
         """Read the rows of `select_page`. This blocks."""
         return self.select_page(interval, limit, publisher, source, max_bytes).read_batch()
-
-    def list_digests(
-        self, interval: Interval, publisher: str | None, limit: int
-    ) -> tuple[bytes, bytes]:
-        """Return the keys of a page of rows, and the little-endian XXH3-64 of their payloads."""
-        rows = self.select_page(interval, limit, publisher).rows
-        return rows.gather_key_data(), rows.gather_digests().tobytes()
 
     def sample_rows(self, interval: Interval, count: int) -> RowSelection:
         """Return about `count` rows of `interval`, at equal steps through each segment's keys."""

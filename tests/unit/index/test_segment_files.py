@@ -181,7 +181,7 @@ def test_uncached_payloads_are_requested_together_and_only_by_the_blocking_read(
         assert table.delete(batch.key_data, "bob") == b"\x02" * len(batch)
         assert table.select_keys(batch.key_data).gather_publishers() == ["alice"] * len(batch)
         assert table.capture().count_publishers() == {"alice": len(batch)}
-        table.list_digests(KEY_SPACE, "alice", 1000)
+        table.select_page(KEY_SPACE, 1000, "alice").read_digests()
         table.compute_checksum(KEY_SPACE)
         table.upsert(batch.slice(0, 60))
         table.delete_interval(KEY_SPACE)

@@ -164,8 +164,8 @@ class TableModel:
         publishers = Counter(json.loads(row[2])["publisher"] for row in rows)
         assert self.table.capture(interval).count_publishers() == publishers
         page = self.table.scan(interval, 50, "bob")
-        digests = page.key_data, compute_payload_digests(page)
-        assert self.table.list_digests(interval, "bob", 50) == digests
+        digests = DescriptorBatch.from_digests(page.key_data, compute_payload_digests(page))
+        assert self.table.select_page(interval, 50, "bob").read_digests() == digests
         vectors = np.frombuffer(b"".join(row[1] for row in rows), np.float32).reshape(-1, 3)
         outside_count = ((vectors < -1) | (vectors > 2)).any(axis=1).sum()
         assert self.table.count_outside_bounds(interval) == outside_count

@@ -28,7 +28,6 @@ from topicring.protocol.replica_messages import (
     DeletionCheckRequest,
     LeaseClaim,
     MarkerRequest,
-    NarrowScanRequest,
     RawHit,
     Redirect,
     ScanRequest,

@@ -1,12 +1,21 @@
 """Answers a page of a listing from the applied state, unless a pending write could change it."""
 
-from topicring.curve.interval import Interval
+import sys
+
+from topicring.curve.interval import KEY_BYTES, Interval, increment_key
 from topicring.index.row_selection import encode_source_stub
+from topicring.index.scan_page import ScanPage
+from topicring.index.table import DescriptorTable
 from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import encode_payload_prefix, encode_source_field
 from topicring.model.keys import decode_keys, search_keys
 from topicring.protocol.commands import Write
-from topicring.protocol.replica_messages import LogPosition, ScanReply, ScanRequest
+from topicring.protocol.replica_messages import (
+    LogPosition,
+    NarrowScanRequest,
+    ScanReply,
+    ScanRequest,
+)
 from topicring.replica.reads.cold import ColdReply, try_read_rows
 from topicring.replica.reads.freshness import Pending, has_any_key
 from topicring.replica.state.range_state import RangeState
@@ -21,9 +30,7 @@ def scan_table(
     interval: Interval,
     position: LogPosition | None = None,
 ) -> ScanReply | ColdReply[ScanReply] | None:
-    page = state.table.select_page(
-        interval, request.limit, request.publisher, request.source, MAX_SCAN_BYTES
-    )
+    page = _select_page(state.table, request, interval)
     if pending and may_change_page(
         pending,
         Interval(interval.start, page.end),
@@ -32,9 +39,26 @@ def scan_table(
         request.source,
     ):
         return None
-    if (rows := try_read_rows(page)) is not None:
+    if isinstance(request, NarrowScanRequest) and request.returns_digests:
+        read, rows = page.read_digests, None if page.rows else page.read_digests()
+    else:
+        read, rows = page.read_batch, try_read_rows(page)
+    if rows is not None:
         return ScanReply(rows.encode(), page.end, position=position)
-    return ColdReply(lambda: ScanReply(page.read_batch().encode(), page.end, position=position))
+    return ColdReply(lambda: ScanReply(read().encode(), page.end, position=position))
+
+
+def _select_page(table: DescriptorTable, request: ScanRequest, interval: Interval) -> ScanPage:
+    max_bytes = MAX_SCAN_BYTES
+    if isinstance(request, NarrowScanRequest):
+        if request.keys is not None:
+            key_count = search_keys(decode_keys(request.keys), interval.end)
+            rows = table.select_keys(request.keys[: key_count * KEY_BYTES], max_bytes)
+            is_full = rows.gather_row_bytes().sum() >= max_bytes
+            return ScanPage(rows, increment_key(rows.get_last_key()) if is_full else interval.end)
+        if request.returns_digests and request.source is None:
+            max_bytes = sys.maxsize
+    return table.select_page(interval, request.limit, request.publisher, request.source, max_bytes)
 
 
 def may_change_page(
