@@ -34,12 +34,16 @@ from topicring.transport.sockets import (
     is_ip_address,
     limit_connection_count,
 )
+from topicring.transport.tls_records import (
+    RECORD_BYTES,
+    Buffer,
+    encrypt_records,
+    split_into_records,
+)
 from topicring.trust.names import identify_peer
 
 logger = logging.getLogger(__name__)
 
-# The largest TLS record. A memory BIO never shrinks, so data passes through in slices of this size.
-RECORD_BYTES = 16384
 # A frame sent this soon after another shares a write with the rest of its loop iteration.
 COALESCING_WINDOW = 0.0005
 HANDSHAKE_TIMEOUT = 10.0
@@ -301,12 +305,12 @@ class _TlsConnection(asyncio.Protocol):
     def resume_writing(self) -> None:
         self.has_backlog = False
 
-    def data_received(self, data: bytes | memoryview) -> None:
+    def data_received(self, data: Buffer) -> None:
         if self._reader is None:
             self._receive_handshake_data(data)
             return
         if len(data) > RECORD_BYTES:
-            for chunk in _split_into_records(data):
+            for chunk in split_into_records(data):
                 self.data_received(chunk)
             return
         incoming = self._incoming
@@ -358,10 +362,7 @@ class _TlsConnection(asyncio.Protocol):
     def _write_records(self, data: bytes | bytearray) -> None:
         if self._transport.is_closing():
             return
-        records = []
-        for chunk in _split_into_records(data):
-            self._tls.write(chunk)
-            records.append(self._outgoing.read())
+        records = encrypt_records(self._tls, self._outgoing, data)
         if len(records) == 1:
             self._transport.write(records[0])
         else:
@@ -369,7 +370,7 @@ class _TlsConnection(asyncio.Protocol):
         self._sent_bytes += (byte_count := sum(map(len, records)))
         self._traffic.sent_bytes += byte_count
 
-    def _receive_handshake_data(self, data: bytes | memoryview) -> None:
+    def _receive_handshake_data(self, data: Buffer) -> None:
         if self._incoming.pending + len(data) > MAX_HANDSHAKE_BYTES:
             self.close()
         elif not self._is_closed:
@@ -420,11 +421,6 @@ def _convert_handshake_error(error: ssl.SSLError) -> OSError:
         f"its certificate is not under a root that this peer trusts ({error.verify_message}); one "
         "of the two has missed a replacement of the root, or belongs to another exchange"
     )
-
-
-def _split_into_records(data: bytes | bytearray | memoryview) -> list[memoryview]:
-    view = memoryview(data)
-    return [view[start : start + RECORD_BYTES] for start in range(0, len(data), RECORD_BYTES)]
 
 
 def _read_subject(certificate: dict[str, Any]) -> tuple[str, str]:

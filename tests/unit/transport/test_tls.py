@@ -20,7 +20,8 @@ from topicring.transport.address import parse_address
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.frames import HEADER_BYTES, LENGTH, MAX_FRAME_BYTES
 from topicring.transport.link import MAX_QUEUED_BYTES
-from topicring.transport.tls import RECORD_BYTES, TlsNetwork
+from topicring.transport.tls import TlsNetwork
+from topicring.transport.tls_records import RECORD_BYTES
 from topicring.trust.authority import Authority
 
 

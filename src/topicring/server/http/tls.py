@@ -11,7 +11,7 @@ import ssl
 from collections.abc import Callable
 from typing import Any, cast
 
-from topicring.transport.tls import RECORD_BYTES
+from topicring.transport.tls_records import RECORD_BYTES, encrypt_records, split_into_records
 
 
 class TlsTransport(asyncio.Protocol, asyncio.Transport):
@@ -54,8 +54,8 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         chunks: list[bytes] = []
         is_open = True
         try:
-            for offset in range(0, len(data), RECORD_BYTES):
-                self._incoming.write(data[offset : offset + RECORD_BYTES])
+            for ciphertext in split_into_records(data):
+                self._incoming.write(ciphertext)
                 if not (is_open := self._read_records(chunks)):
                     break
         except ssl.SSLError:
@@ -83,11 +83,8 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
             self._protocol.resume_writing()
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
-        records = []
         try:
-            for offset in range(0, len(data), RECORD_BYTES):
-                self._tls.write(data[offset : offset + RECORD_BYTES])
-                records.append(self._outgoing.read())
+            records = encrypt_records(self._tls, self._outgoing, data)
         except ssl.SSLError:
             self.abort()
         else:
