@@ -83,6 +83,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 
 - [Admission control and load shedding](admission-control.md)
 - [The HTTP server](http-server.md)
+- [Why loop lag still has four readers](loop-lag.md)
 - [CPU per message and per served search](message-cost.md)
 - [One operator's limits, checks and alerts](peer-limits.md)
 - [Peer transport: TLS layer, timers, coalescing and clock samples](peer-transport.md)

@@ -5,6 +5,9 @@ memory per link both matter. Figures are from `benchmarks/peer_calls.py` with on
 alternating, three runs each. CPU covers both ends. The machine's load average was above 100 on 32
 cores, so differences under about 25% are noise.
 
+Peer links and HTTPS connections share only `transport/tls_records.py`, which splits and encrypts records. A common connection class was rejected:
+a link defers handshakes, coalesces frames and handles one record without a further Python call, while an HTTPS connection must write after the client's EOF.
+
 ## Who drives TLS
 
 | Option | Lone call, µs | KiB per link end | KiB after one 1 MiB call | 1 MiB call, ms |

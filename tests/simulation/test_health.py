@@ -23,6 +23,7 @@ from topicring.balancing.placement import SLOW_APPENDS_FAILED_AFTER
 from topicring.health import member_health
 from topicring.model.impairment import Impairment
 from topicring.protocol.steps import Commit
+from topicring.runtime.lag import LAG_MEASUREMENT_DURATION
 
 
 async def change_leader(controller):
@@ -296,7 +297,7 @@ async def test_member_that_starts_throttled_does_not_pass_for_distant(controller
 
 def create_lag_source(node, lag):
     async def measure_lag(runtime):
-        await asyncio.sleep(member_health.LAG_MEASUREMENT_DURATION)
+        await asyncio.sleep(LAG_MEASUREMENT_DURATION)
         return lag if node.peer and runtime is node.peer.runtime else 0.0
 
     return measure_lag

@@ -1,6 +1,7 @@
 """`topicring import` and `topicring sync`, and what `topicring restore` shares with them."""
 
 import contextlib
+import dataclasses
 import functools
 import heapq
 import itertools
@@ -218,11 +219,21 @@ def run_import(
     report.print_entries(as_json)
 
 
-def add_plan_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Add the options and the process settings of a command that calls `execute_plan`."""
+def add_plan_options(run_plan: Callable[..., None]) -> Callable[..., None]:
+    """Add the options and the process settings of a command that calls `execute_plan`.
+
+    The command gets a `SyncOptions` in place of `max_delete`, `removable_fields` and `limits`.
+    """
+
+    @functools.wraps(run_plan)
+    def pass_options(
+        max_delete: int | None, removable_fields: tuple[str, ...], limits: WriteLimits, **rest: Any
+    ) -> None:
+        run_plan(options=SyncOptions(max_delete, removable_fields, limits=limits), **rest)
+
     command = report_interruption(
         "The changes that were already sent are applied, or may still be. Run it again to finish."
-    )(command)
+    )(pass_options)
     command = defer_garbage_collection()(command)
     command = click.option(
         "--max-delete",
@@ -249,10 +260,8 @@ def run_sync(
     client: Client,
     as_json: bool,
     reader: DescriptorReader,
-    limits: WriteLimits,
-    removable_fields: tuple[str, ...],
+    options: SyncOptions,
     dry_run: bool,
-    max_delete: int | None,
     exact_vectors: bool,
 ) -> None:
     """Make the publisher's descriptors equal to a file.
@@ -265,7 +274,7 @@ def run_sync(
       topicring sync catalog.csv --dry-run
       topicring sync catalog.parquet --max-delete 500
     """
-    options = SyncOptions(max_delete, removable_fields, exact_vectors, limits)
+    options = dataclasses.replace(options, has_exact_vectors=exact_vectors)
     create_plan = functools.partial(plan_sync, client, reader, options)
     execute_plan(client, reader, create_plan, dry_run, as_json)
 

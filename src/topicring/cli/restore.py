@@ -9,7 +9,6 @@ from topicring.cli.options import add_client_options
 from topicring.cli.query import PARTIAL_EXIT_CODE
 from topicring.cli.terminal import print_line
 from topicring.client.sync_client import Client
-from topicring.files.limits import WriteLimits
 from topicring.files.reader import DescriptorReader
 from topicring.files.restoring import plan_restore
 from topicring.files.syncing import SyncOptions
@@ -24,10 +23,8 @@ def run_restore(
     client: Client,
     as_json: bool,
     reader: DescriptorReader,
-    limits: WriteLimits,
-    removable_fields: tuple[str, ...],
+    options: SyncOptions,
     dry_run: bool,
-    max_delete: int | None,
     publisher: str | None,
 ) -> None:
     """Make the index, or one publisher, equal to an export.
@@ -41,7 +38,6 @@ def run_restore(
       topicring restore backup.parquet --dry-run
       topicring restore backup.parquet --publisher polar-institute --max-delete 500
     """
-    options = SyncOptions(max_delete, removable_fields, limits=limits)
     create_plan = functools.partial(plan_restore, client, reader, publisher, options)
     if kept_count := execute_plan(client, reader, create_plan, dry_run, as_json):
         print_line(

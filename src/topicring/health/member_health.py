@@ -4,9 +4,6 @@ import asyncio
 import contextlib
 import logging
 import math
-import operator
-from collections.abc import Awaitable
-from typing import TypeVar
 
 from topicring.model.errors import OverloadedError, TopicringError
 from topicring.model.impairment import Impairment
@@ -16,12 +13,12 @@ from topicring.protocol.method import CallError
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.runtime.environment import Runtime
+from topicring.runtime.lag import measure_lag, measure_spare_cpu
 from topicring.runtime.tasks import cancel_tasks
 from topicring.transport.endpoint import Endpoint
 
 logger = logging.getLogger(__name__)
 
-T = TypeVar("T")
 
 DIAL_TIMEOUT = 3.0
 DIAL_BACK_TIMEOUT = 3.5
@@ -38,13 +35,9 @@ LEADER_IMPAIRMENT_DURATION = 600.0
 # An impairment is logged if it lasts this long, and the same one only once per period.
 WARNING_DELAY = 2.0
 WARNING_PERIOD = 3600.0
-LAG_MEASUREMENT_DURATION = 0.5
-LAG_SAMPLE_INTERVAL = 0.01
 LAG_CHECK_PERIOD = 5.0
 # From this mean lateness of timers, a lack of CPU explains delays as well as the network does.
 BUSY_LAG = 0.02
-# Even on an idle host, a process may spend this share of its time waiting for a core to wake up.
-WAKE_UP_DELAY_SHARE = 0.02
 
 # The most specific explanation comes first.
 _LINK_FAULTS = (
@@ -52,29 +45,6 @@ _LINK_FAULTS = (
     Impairment.NO_INBOUND_LINKS,
     Impairment.NO_OUTBOUND_LINKS,
 )
-
-
-async def measure_lag(runtime: Runtime) -> float:
-    """Return the mean seconds by which the event loop runs a timer late."""
-    started_at, sample_count = runtime.get_time(), 0
-    while (duration := runtime.get_time() - started_at) < LAG_MEASUREMENT_DURATION:
-        await asyncio.sleep(LAG_SAMPLE_INTERVAL)
-        sample_count += 1
-    return duration / sample_count - LAG_SAMPLE_INTERVAL
-
-
-async def measure_spare_cpu(runtime: Runtime, period: Awaitable[T]) -> tuple[T, float]:
-    """Return the result of `period`, and the share of a core that further work could have had."""
-
-    def read_counters() -> tuple[float, ...]:
-        own_times = runtime.get_cpu_time(), runtime.get_cpu_wait_time()
-        return runtime.get_time(), runtime.get_spare_cpu_time(), *own_times
-
-    initial_counters, result = read_counters(), await period
-    duration, spare_time, cpu_time, wait_time = map(operator.sub, read_counters(), initial_counters)
-    # A throttled process waits although its host is idle.
-    cpu_time += WAKE_UP_DELAY_SHARE * duration
-    return result, min(spare_time / duration, cpu_time / (cpu_time + wait_time))
 
 
 async def measure_cpu(runtime: Runtime) -> CpuReport:

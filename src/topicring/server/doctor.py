@@ -11,7 +11,6 @@ from topicring.health.member_health import (
     DIAL_BACK_TIMEOUT,
     DIAL_TIMEOUT,
     PROBE_PEER_COUNT,
-    measure_lag,
 )
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.clocks import MAX_CLOCK_OFFSET
@@ -25,6 +24,7 @@ from topicring.raft.core.health import MIN_BYTES_PER_SECOND
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.replica.context import ReplicaContext
 from topicring.runtime.diagnostics import format_bytes
+from topicring.runtime.lag import measure_lag
 from topicring.storage.errors import DiskFailedError
 from topicring.transport.hello import PROBE_PADDING_BYTES
 

@@ -8,18 +8,11 @@ if two of them have already handed over for that reason, the cause is general, a
 import asyncio
 import logging
 import math
-import operator
 import statistics
 from dataclasses import replace
 
 from topicring.balancing.placement import MemberState, list_successors
-from topicring.health.member_health import (
-    BUSY_LAG,
-    LAG_SAMPLE_INTERVAL,
-    HealthMonitor,
-    measure_lag,
-    measure_spare_cpu,
-)
+from topicring.health.member_health import BUSY_LAG, HealthMonitor
 from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.model.impairment import Impairment
 from topicring.model.ring import COPY_COUNT, VOTER_COUNT, MemberId
@@ -27,6 +20,7 @@ from topicring.protocol.membership_messages import MEASURE_CPU, CpuReport
 from topicring.raft.core.health import MIN_BYTES_PER_SECOND
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
+from topicring.runtime.lag import LAG_SAMPLE_INTERVAL, measure_lag, measure_spare_cpu, measure_usage
 
 logger = logging.getLogger(__name__)
 
@@ -158,12 +152,9 @@ class LeadershipTransfer:
 
     async def _sample_timer(self, delay: float) -> tuple[bool, bool]:
         """Return whether the timer waited too long for a core, and whether a pause delayed it."""
-        runtime = self._runtime
-        previous = runtime.get_time(), runtime.get_cpu_time(), runtime.get_cpu_wait_time()
-        await asyncio.sleep(delay)
-        readings = runtime.get_time(), runtime.get_cpu_time(), runtime.get_cpu_wait_time()
-        duration, cpu_time, wait_time = map(operator.sub, readings, previous)
-        lag = min(duration - delay, wait_time)  # A paused process does not wait.
+        _, usage = await measure_usage(self._runtime, asyncio.sleep(delay))
+        duration, cpu_time, wait_time = usage
+        lag = min(duration - delay, wait_time)
         pause_duration = duration - delay - cpu_time - wait_time
         self._was_late = max(lag, pause_duration) > BUSY_LAG
         limit = max(UNRESPONSIVE_LAG_PER_SHARE * cpu_time / duration, MIN_UNRESPONSIVE_LAG)
@@ -232,10 +223,8 @@ class LeadershipTransfer:
     async def _is_starved(self) -> bool:
         runtime = self._runtime
         for _ in range(STARVED_MEASUREMENT_COUNT):
-            started_at, cpu_time = runtime.get_time(), runtime.get_cpu_time()
-            lag = await measure_lag(runtime)
-            cpu_share = (runtime.get_cpu_time() - cpu_time) / (runtime.get_time() - started_at)
-            if lag < STARVED_LAG or cpu_share > STARVED_CPU_SHARE:
+            lag, usage = await measure_usage(runtime, measure_lag(runtime))
+            if lag < STARVED_LAG or usage.cpu_share > STARVED_CPU_SHARE:
                 return False
         return True
 
