@@ -4,6 +4,7 @@ Every read is checked against the history of writes, so most scripts need few as
 """
 
 import asyncio
+import math
 
 import pytest
 
@@ -12,6 +13,8 @@ from topicring.curve.interval import KEY_SPACE
 from topicring.model.ring import VOTER_COUNT
 from topicring.protocol import steps
 from topicring.protocol.commands import Write
+from topicring.protocol.replica_messages import SearchRequest
+from topicring.replica.reads.search import attempt_search
 
 
 @define_script_test(5, 5)
@@ -127,6 +130,11 @@ async def test_reader_honours_a_release_that_it_has_not_applied(controller):
         await controller.update_key(key, caller)
         assert reader.replica.log.has_lease() and key in reader.replica.state.interval
         assert not await controller.read_replica(key, caller, reader)
+        replica, vector = reader.replica, controller.client.history.get_vector(key).tobytes()
+        owned, version = replica.state.interval, replica.build_record().version[:2]
+        request = SearchRequest(vector, 1, math.inf, owned.start, owned.end, *version, 1.0)
+        reply = attempt_search(replica, request, replica.machine.list_pending())
+        assert reply.interval.subtract(handoff.interval) == [reply.interval] != [owned]
 
 
 @define_script_test(5, 5)

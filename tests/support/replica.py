@@ -1,14 +1,17 @@
 import itertools
+from types import SimpleNamespace
 
 import numpy as np
 
 from topicring.curve.interval import KEY_SPACE
+from topicring.gossip.range_map import RangeMap
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.protocol.commands import decode_write, encode_command
 from topicring.protocol.raft_state import Entry
 from topicring.protocol.replica_messages import Deletion, Registration
+from topicring.replica.reads.search import attempt_search
 from topicring.replica.state.machine import RangeMachine
 from topicring.replica.writes.late_writes import find_superseded_rows
 
@@ -82,3 +85,13 @@ def build_deletion(issue_time_ms, rows, publisher="alice"):
 
 ROWS = generate_rows(6)
 DAY_MS = 86_400_000
+
+
+def search_group(group, request):
+    """Return the hits, or None if a pending command could change them."""
+    log = SimpleNamespace(configuration=SimpleNamespace(index=0))
+    replica = SimpleNamespace(
+        machine=group.machine, state=group.state, log=log, range_map=RangeMap()
+    )
+    reply = attempt_search(replica, request, group.machine.list_pending())
+    return reply and reply.hits

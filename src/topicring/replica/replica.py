@@ -67,6 +67,7 @@ class Replica:
         )
         self.machine.get_acknowledged_index = self._get_acknowledged_index
         self.read_policy = context.read_policy
+        self.range_map = context.directory.range_map
         self.space = SpaceMonitor(context, self.log, self.machine, on_failure)
         self.is_closed = False
         self._on_failure = on_failure

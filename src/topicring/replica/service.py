@@ -10,7 +10,7 @@ import xxhash
 from topicring.curve.interval import DIGEST_BYTES, KEY_SPACE, Interval
 from topicring.model.clocks import ClockReading
 from topicring.model.errors import UnavailableError
-from topicring.model.ring import GroupId, MemberId, PeerInfo, RangeRecord
+from topicring.model.ring import GroupId, MemberId, PeerInfo
 from topicring.protocol.method import Sender
 from topicring.protocol.replica_messages import (
     BULK_WRITE,
@@ -56,11 +56,11 @@ from topicring.replica.reads.freshness import (
     may_change_count,
     read_acknowledged,
     read_fresh,
-    search_table,
 )
 from topicring.replica.reads.landmarks import LandmarkBuilder
 from topicring.replica.reads.publishers import PublisherCounter
 from topicring.replica.reads.scans import scan_table
+from topicring.replica.reads.search import attempt_search
 from topicring.replica.replica import Replica
 from topicring.replica.space import REPORT_LOW_SPACE, REPORT_SPARE_BYTES
 from topicring.replica.state.deletions import may_change_deletions
@@ -128,33 +128,10 @@ class ReplicaService:
         self._overload.admit_remote_read()
         self._counters.search_count += 1
         replica.search_meter.event_count += 1
-        result = read_fresh(replica, request, self._attempt_search)
+        result = read_fresh(replica, request, attempt_search)
+        if type(result) is SearchReply:
+            return result
         return complete_reply(self._context.runtime, result, request.timeout)
-
-    def _attempt_search(
-        self, replica: Replica, request: SearchRequest, pending: Pending
-    ) -> SearchReply | ColdReply[SearchReply] | Redirect | None:
-        state = replica.machine.state
-        interval = find_readable_interval(state, pending)
-        is_partial = False
-        if interval is not None and (
-            interval.start != request.start or interval.end != request.end
-        ):
-            interval = interval.intersect(request.interval)
-            is_partial = interval != request.interval
-        if interval is None:
-            return self._redirect_to_owners(request.interval)
-        hits = search_table(state, pending, request, interval)
-        if hits is None:
-            return None
-        version = state.generation, replica.log.configuration.index
-        answered: Interval | None = None
-        records: tuple[RangeRecord, ...] = ()
-        if is_partial or (request.generation, request.configuration_index) < version:
-            answered, records = interval, self._range_map.get_records(request.interval)
-        if isinstance(hits, list):
-            return SearchReply(answered, hits, records)
-        return ColdReply(lambda: SearchReply(answered, hits.load(), records))
 
     def _handle_filtered_search(
         self, request: SelectRequest, sender: Sender, may_skip: bool = False

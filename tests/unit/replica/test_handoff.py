@@ -10,6 +10,7 @@ from tests.support.replica import (
     build_registration,
     generate_rows,
     list_keys,
+    search_group,
 )
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.model.ring import RangeLoad, RangeRecord
@@ -18,7 +19,7 @@ from topicring.protocol.handoff_messages import HandoffRefusedError
 from topicring.protocol.raft_state import Entry
 from topicring.protocol.replica_messages import SearchRequest
 from topicring.replica.handoff import copier
-from topicring.replica.reads.freshness import find_readable_interval, search_table
+from topicring.replica.reads.freshness import find_readable_interval
 from topicring.replica.state.range_state import WriteRejection
 from topicring.runtime.environment import SystemRuntime
 
@@ -187,9 +188,8 @@ def test_reader_waits_only_for_pending_write_that_changes_its_answer():
     )
     for build_write in (build_registration, build_deletion):
         group = Group()
-        pending = group.machine.pending.values()
         group.apply_command(build_registration(1, ROWS))
         group.append_command(build_write(2, ROWS.slice(11, 20)))
-        assert search_table(group.state, pending, request, KEY_SPACE)[0][1] == ROWS.get_key(10)
+        assert search_group(group, request)[0][1] == ROWS.get_key(10)
         group.append_command(build_write(3, ROWS.slice(10, 11)))
-        assert search_table(group.state, pending, request, KEY_SPACE) is None
+        assert search_group(group, request) is None

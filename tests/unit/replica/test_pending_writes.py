@@ -4,11 +4,17 @@ import math
 
 import pytest
 
-from tests.support.replica import Group, build_deletion, build_registration, generate_rows
+from tests.support.replica import (
+    Group,
+    build_deletion,
+    build_registration,
+    generate_rows,
+    search_group,
+)
 from topicring.curve.interval import KEY_SPACE, Interval, increment_key
 from topicring.protocol.replica_messages import ScanRequest, SearchRequest
 from topicring.protocol.steps import Adopt
-from topicring.replica.reads.freshness import may_change_count, search_table
+from topicring.replica.reads.freshness import may_change_count
 from topicring.replica.reads.scans import scan_table
 
 ROWS = generate_rows(400)
@@ -34,7 +40,7 @@ def test_search_and_lookup_wait_only_for_the_deletion_of_a_result(step):
         is_deleted = row % step == 1 and row < len(ROWS) - 1
         key, vector = ROWS.get_key(row), ROWS.vectors[row].tobytes()
         request = SearchRequest(vector, 1, math.inf, KEY_SPACE.start, KEY_SPACE.end, 0, 0, 1.0)
-        hits = search_table(group.state, group.machine.pending.values(), request, KEY_SPACE)
+        hits = search_group(group, request)
         assert (hits is None) == is_deleted
         assert (scan_rows(group, Interval(key, increment_key(key))) is None) == is_deleted
 
@@ -63,7 +69,7 @@ def test_search_with_fewer_than_k_hits_waits_for_a_registration_beyond_its_last_
     for k, is_waiting in [(1, False), (2, True)]:
         vector = ROWS.vectors[0].tobytes()
         request = SearchRequest(vector, k, math.inf, KEY_SPACE.start, KEY_SPACE.end, 0, 0, 1.0)
-        hits = search_table(group.state, group.machine.pending.values(), request, KEY_SPACE)
+        hits = search_group(group, request)
         assert (hits is None) == is_waiting
 
 

@@ -29,13 +29,10 @@ from topicring.protocol.replica_messages import (
 )
 from topicring.replica.context import ReplicaContext
 from topicring.replica.reads.cold import convert_disk_error
-from topicring.replica.reads.freshness import (
-    Pending,
-    find_readable_interval,
-    may_change_hits,
-    read_fresh,
-)
+from topicring.replica.reads.freshness import read_fresh
+from topicring.replica.reads.search import find_scope, may_change_hits
 from topicring.replica.replica import Replica
+from topicring.replica.state.pending import PendingCommands
 from topicring.runtime.tasks import cancel_tasks
 from topicring.storage.errors import CorruptDataError, DiskFailedError
 
@@ -82,7 +79,6 @@ _Attempted = SelectReply | Redirect | DeferredFilteredSearch
 class FilteredSearchService:
     def __init__(self, context: ReplicaContext) -> None:
         self._runtime = context.runtime
-        self._range_map = context.directory.range_map
         self._overload = context.endpoint.overload
         self._view_count = 0
         self._clients: dict[int, _ClientState] = {}  # Those that hold views.
@@ -132,18 +128,14 @@ class FilteredSearchService:
         self,
         replica: Replica,
         request: SelectRequest,
-        pending: Pending,
+        pending: PendingCommands,
         waits_for_writes: bool = True,
     ) -> _Attempted | None:
         state = replica.state
-        readable = find_readable_interval(state, pending)
-        interval = None if readable is None else readable.intersect(request.interval)
+        interval, records = find_scope(replica, request.interval, request.version, pending)
         if interval is None:
-            return Redirect(self._range_map.get_records(request.interval))
-        reply = SelectReply(interval, [])
-        version = state.generation, replica.log.configuration.index
-        if interval != request.interval or request.version < version:
-            reply.records = self._range_map.get_records(request.interval)
+            return Redirect(records)
+        reply = SelectReply(interval, [], records)
         if len(request.queries) == 1:
             query = _restore_query(request, 0)
             if filtered_hits := state.table.try_search(query, interval, SLICE_WORK):
@@ -157,12 +149,12 @@ class FilteredSearchService:
         writes = [command for command in pending if isinstance(command, Write)]
         if writes and waits_for_writes:
             return None
-        view = state.table.freeze_view()
+        view, pending = state.table.freeze_view(), PendingCommands(writes)  # A frozen copy.
 
         def is_affected(vector: bytes, filtered_hits: FilteredHits) -> bool:
             view.work += sum(write.row_count for write in writes)
             hits = HITS_DECODER.decode(filtered_hits.encoded_hits)
-            return may_change_hits(state, writes, vector, hits, filtered_hits.radius)
+            return may_change_hits(state, pending, vector, hits, filtered_hits.radius)
 
         return DeferredFilteredSearch(
             reply, view, interval, is_affected=is_affected if writes else None

@@ -17,7 +17,6 @@ from typing import Protocol, TypeVar
 import numpy as np
 
 from topicring.curve.interval import Interval
-from topicring.index.hits import PendingHits
 from topicring.model.descriptor import encode_payload_prefix
 from topicring.model.errors import UnavailableError
 from topicring.model.keys import KEY_STRING
@@ -28,7 +27,6 @@ from topicring.protocol.replica_messages import (
     DeletionCheckRequest,
     LeaseClaim,
     MarkerRequest,
-    RawHit,
     Redirect,
     ScanRequest,
     SearchRequest,
@@ -38,10 +36,10 @@ from topicring.protocol.replica_messages import (
 from topicring.protocol.steps import Release
 from topicring.raft.core import rules
 from topicring.replica.replica import Replica
+from topicring.replica.state.machine import RangeMachine
+from topicring.replica.state.pending import PendingCommands
 from topicring.replica.state.range_state import RangeState, remove_edge
 
-# Up to this many deleted keys, searching their bytes costs less than a NumPy call.
-_MAX_UNSORTED_KEYS = 16
 # With less time to its deadline, a lease would probably fail the coordinator's check.
 MIN_LEASE_REMAINING = 0.1
 _FIRST_COPY_POLL_DELAY = 0.005
@@ -64,38 +62,56 @@ Request = TypeVar(
 Reply = TypeVar("Reply", bound=Leased | Redirect)
 Pending = Collection[DecodedCommand]
 # Answers from the applied state, or returns None if a pending command could change the answer.
-ReadAttempt = Callable[[Replica, Request, Pending], Reply | None]
+ReadAttempt = Callable[[Replica, Request, PendingCommands], Reply | None]
+_INFINITY = math.inf
 
 
 def read_fresh(
     replica: Replica, request: Request, attempt: ReadAttempt[Request, Reply]
 ) -> Reply | Awaitable[Reply]:
-    log, claim = replica.log, None
-    is_quorum_read = request.is_quorum_read or replica.read_policy.uses_quorum_reads
-    deadline = -math.inf if is_quorum_read else log.get_lease_deadline()
-    if deadline < math.inf:
+    if request.is_quorum_read or replica.read_policy.uses_quorum_reads:
+        return _start_quorum_read(replica, request, attempt)
+    deadline, claim = replica.log.get_lease_deadline(), None
+    if deadline < _INFINITY:
         if deadline == -math.inf:
             return _start_quorum_read(replica, request, attempt)
-        reading = log.read_clock()
+        reading = replica.log.read_clock()
         if reading is not None and reading.wall_time > deadline - MIN_LEASE_REMAINING:
             return _start_quorum_read(replica, request, attempt)
         claim = LeaseClaim(deadline, reading)
-    reply = _run_attempt(attempt, replica, request, replica.machine.pending.values())
+    machine = replica.machine
+    pending = machine.pending_commands
+    if pending is None or machine.unacknowledged or replica.is_closed:
+        reply = _run_attempt(attempt, replica, request)
+    else:
+        reply = attempt(replica, request, pending)
     if reply is None:
         return _finish_leased_read(replica, request, attempt, claim)
     return reply if claim is None else _attach_claim(reply, claim)
 
 
 def _run_attempt(
-    attempt: ReadAttempt[Request, Reply], replica: Replica, request: Request, pending: Pending
+    attempt: ReadAttempt[Request, Reply],
+    replica: Replica,
+    request: Request,
+    ignores_pending: bool = False,
 ) -> Reply | None:
     if replica.is_closed:
         raise UnavailableError("the replica was closed")
-    if replica.machine.unacknowledged:
-        if not replica.machine.can_list_unacknowledged():
-            return None
-        pending = [*replica.machine.list_unacknowledged(), *pending]
-    return attempt(replica, request, pending)
+    pending = _list_undecided_commands(replica.machine, ignores_pending)
+    return None if pending is None else attempt(replica, request, pending)
+
+
+def _list_undecided_commands(
+    machine: RangeMachine, ignores_pending: bool
+) -> PendingCommands | None:
+    """Return the commands that a read must not depend on; None if some are unknown."""
+    pending = PendingCommands() if ignores_pending else machine.list_pending()
+    if not machine.unacknowledged:
+        return pending
+    if not machine.can_list_unacknowledged():
+        return None
+    return PendingCommands([*machine.list_unacknowledged(), *pending])
 
 
 def _attach_claim(reply: Reply, claim: LeaseClaim | None) -> Reply:
@@ -119,13 +135,13 @@ def _start_quorum_read(
     """Search while the poll is in flight."""
     poll = replica.log.poll_voters()
     position = replica.log.last_position
-    early_reply = _run_attempt(attempt, replica, request, replica.machine.pending.values())
+    early_reply = _run_attempt(attempt, replica, request)
 
     async def finish_read() -> Reply:
         await poll
         reply = early_reply
         if reply is None or not rules.is_search_current(position, replica.log.last_position):
-            reply = _run_attempt(attempt, replica, request, replica.machine.pending.values())
+            reply = _run_attempt(attempt, replica, request)
         return await _read_after_commits(replica, request, attempt) if reply is None else reply
 
     return finish_read()
@@ -137,13 +153,13 @@ async def _read_after_commits(
     """Finish a read whose log is fresh, but whose `attempt` gave None."""
     reply = None
     if replica.log.apply_deferred_entries():
-        reply = _run_attempt(attempt, replica, request, replica.machine.pending.values())
+        reply = _run_attempt(attempt, replica, request)
     try:
         async with asyncio.timeout(request.timeout):
             while reply is None:
                 await replica.wait_for_committed_entries()
                 # Whatever is pending now was uncommitted when the request arrived.
-                reply = _run_attempt(attempt, replica, request, ())
+                reply = _run_attempt(attempt, replica, request, ignores_pending=True)
                 if reply is None:
                     await _wait_for_acknowledgement(replica, replica.state.last_write_index)
     except TimeoutError:
@@ -193,39 +209,6 @@ def find_readable_interval(state: RangeState, pending: Pending) -> Interval | No
                 return None  # Even Begin is unapplied, so this replica is far behind.
             owned = remove_edge(owned, handoff.interval)
     return owned
-
-
-def search_table(
-    state: RangeState, pending: Pending, request: SearchRequest, interval: Interval
-) -> list[RawHit] | PendingHits | None:
-    result = state.table.search(request.vector, request.k, request.radius, interval)
-    if pending:
-        hits = result.hits if isinstance(result, PendingHits) else result
-        radius = hits[-1][0] if len(hits) == request.k else request.radius
-        if may_change_hits(state, pending, request.vector, hits, radius):
-            return None
-    return result
-
-
-def may_change_hits(
-    state: RangeState, pending: Pending, vector: bytes, hits: list[RawHit], radius: float
-) -> bool:
-    """Valid with any options: a change of metadata is a registration at the row's own vector."""
-    for command in pending:
-        if not isinstance(command, Write):
-            continue
-        if command.rows is None:
-            if hits and _may_delete_hit(command, hits):
-                return True
-        elif state.table.is_any_within(vector, command.rows.vector_data, radius):
-            return True
-    return False
-
-
-def _may_delete_hit(deletion: Write, hits: list[RawHit]) -> bool:
-    if deletion.row_count <= _MAX_UNSORTED_KEYS:
-        return any(key in deletion.keys for _, key, _ in hits)
-    return has_any_key(deletion, b"".join([key for _, key, _ in hits]))
 
 
 def has_any_key(write: Write, key_data: bytes) -> bool:

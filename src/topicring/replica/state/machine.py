@@ -21,6 +21,7 @@ from topicring.protocol.steps import Adopt, Release, SourceStep
 from topicring.replica.directory import Directory
 from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
 from topicring.replica.state.deletions import RecentDeletions, find_affected_names
+from topicring.replica.state.pending import PendingCommands
 from topicring.replica.state.range_state import RangeState
 from topicring.replica.state.takeover import apply_takeover
 from topicring.storage.errors import CorruptDataError
@@ -33,6 +34,7 @@ class RangeMachine:
         self.state = RangeState(manifest)
         # Appended but unapplied, by log index. Any of them may already be acknowledged.
         self.pending: dict[int, DecodedCommand] = {}
+        self.pending_commands: PendingCommands | None = None  # Cached by `list_pending`.
         # Applied writes that may be on fewer than 3 disks, by log index. None stands for writes
         # with unknown rows, as in a snapshot. Those that have since reached 3 are removed lazily.
         self.unacknowledged: dict[int, Write | None] = {}
@@ -52,12 +54,21 @@ class RangeMachine:
             if entry.command:
                 command = decode_command(entry.command, self._manifest.dimensions)
                 self.pending[entry.index] = command
+                if self.pending_commands is not None:
+                    self.pending_commands.add_commands((command,))
                 if isinstance(command, Release):
                     self._directory.merge_records([command.target_record])
 
     def discard_entries(self, first_index: int) -> None:
         while self.pending and next(reversed(self.pending)) >= first_index:
             self.pending.popitem()
+            self.pending_commands = None
+
+    def list_pending(self) -> PendingCommands:
+        """Return the commands of `pending`. The result may change with the next log entry."""
+        if self.pending_commands is None:
+            self.pending_commands = PendingCommands(self.pending.values())
+        return self.pending_commands
 
     def apply_entry(self, entry: Entry) -> object:
         if self._change_floor is None:
@@ -65,7 +76,7 @@ class RangeMachine:
         self.recent_deletions.record_entry(entry.index)
         if not entry.command:
             return None
-        command = self.pending.pop(entry.index)
+        command, self.pending_commands = self.pending.pop(entry.index), None
         if isinstance(command, Write):
             self._track_write(command, entry.index)
         elif isinstance(command, Adopt | Takeover):  # Another log has the changes of the new keys.
@@ -133,6 +144,7 @@ class RangeMachine:
     def install_state(self, state: RangeState) -> None:
         self.state = state
         self.pending.clear()
+        self.pending_commands = None
         self.unacknowledged = {state.last_write_index: None}
         self._change_floor = None
         state.history.clear_change_indices()

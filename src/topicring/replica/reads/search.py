@@ -1,0 +1,86 @@
+"""One attempt at a search: the keys that it answers for, its hits, and the pending writes."""
+
+import functools
+import operator
+
+from topicring.curve.interval import Interval
+from topicring.index.hits import PendingHits
+from topicring.model.ring import RangeRecord
+from topicring.protocol.replica_messages import RawHit, Redirect, SearchReply, SearchRequest
+from topicring.replica.reads.cold import ColdReply
+from topicring.replica.reads.freshness import find_readable_interval, has_any_key
+from topicring.replica.replica import Replica
+from topicring.replica.state.pending import PendingCommands
+from topicring.replica.state.range_state import RangeState
+
+_get_key = operator.itemgetter(1)
+
+
+def attempt_search(
+    replica: Replica, request: SearchRequest, pending: PendingCommands
+) -> SearchReply | ColdReply[SearchReply] | Redirect | None:
+    """The `ReadAttempt` of a query without a filter."""
+    state, answered = replica.machine.state, None
+    interval = state.interval
+    records: tuple[RangeRecord, ...] = ()
+    # Nearly every request names exactly the keys and the version that this replica has.
+    if (
+        interval is None
+        or interval.start != request.start
+        or interval.end != request.end
+        or request.generation != state.generation
+        or request.configuration_index != replica.log.configuration.index
+        or (pending and pending.releases)
+    ):
+        version = request.generation, request.configuration_index
+        interval, records = find_scope(replica, request.interval, version, pending)
+        if interval is None:
+            return Redirect(records)
+        answered = interval
+    result = state.table.search(request.vector, request.k, request.radius, interval)
+    if pending:
+        hits = result if isinstance(result, list) else result.hits
+        radius = hits[-1][0] if len(hits) == request.k else request.radius
+        if may_change_hits(state, pending, request.vector, hits, radius):
+            return None
+    if isinstance(result, list):
+        return SearchReply(answered, result, records)
+    return ColdReply(functools.partial(_load_reply, answered, result, records))
+
+
+def find_scope(
+    replica: Replica, requested: Interval, version: tuple[int, int], pending: PendingCommands
+) -> tuple[Interval | None, tuple[RangeRecord, ...]]:
+    """Return the `requested` keys that `replica` can answer for, and the records its caller lacks.
+
+    `version` is that of the record by which the caller has routed.
+    """
+    state = replica.state
+    readable = find_readable_interval(state, pending)
+    interval = None if readable is None else readable.intersect(requested)
+    if interval == requested and version >= (state.generation, replica.log.configuration.index):
+        return interval, ()
+    return interval, replica.range_map.get_records(requested)
+
+
+def may_change_hits(
+    state: RangeState, pending: PendingCommands, vector: bytes, hits: list[RawHit], radius: float
+) -> bool:
+    """Valid with any options: a change of metadata is a registration at the row's own vector."""
+    if pending.vector_data and state.table.is_any_within(vector, pending.vector_data, radius):
+        return True
+    if hits and pending.deleted_keys and not pending.deleted_keys.isdisjoint(map(_get_key, hits)):
+        return True
+    for write in pending.large_writes:
+        if write.rows is not None:
+            if state.table.is_any_within(vector, write.rows.vector_data, radius):
+                return True
+        elif hits and has_any_key(write, b"".join(map(_get_key, hits))):
+            return True
+    return False
+
+
+def _load_reply(
+    answered: Interval | None, hits: PendingHits, records: tuple[RangeRecord, ...]
+) -> SearchReply:
+    return SearchReply(answered, hits.load(), records)
