@@ -42,14 +42,14 @@ VARIANTS = {
 
 def form_ring(model, peer_count):
     model.add_peers(peer_count - len(model.get_peer_names()))
-    return model.run_until_settled()
+    return model.run_until_stable()
 
 
 def measure_settling(model):
     """Return the figures of the ring once it has settled, and reset the counters."""
     start = model.now
     figures = {
-        "settle s": model.run_until_settled(),
+        "settle s": model.run_until_stable(),
         "last handoff s": max(0.0, model.last_handoff_time - start),
         "ranges": len(model.ranges),
         "max/mean": model.compute_imbalance(),
@@ -119,7 +119,7 @@ def run_regions(model, options, actions):
         host, region = f"host{index or ''}", f"region{index // 4 or ''}"
         model.add_peers(options.peers // 16, host, region)
         model.run_for(10)
-    duration = model.run_until_settled(quiet_period=40)
+    duration = model.run_until_stable(quiet_period=40)
     groups = [group.members for group in model.ranges]
 
     def count_exposed_groups(domain):

@@ -68,9 +68,9 @@ def build_ring(options, name, sample_row_count, seed):
     with mock.patch.object(model_workload, "sample_keys", return_value=(keys, np.zeros(len(keys)))):
         model = RingModel(model_workload.ModelWorkload(seed=seed), seed, manifest=manifest)
     model.add_peers(options.peers - len(model.get_peer_names()))
-    model.run_until_settled()
+    model.run_until_stable()
     model.run_for(model.workload.start_load(model.now, options.descriptors, LOAD_RATE))
-    model.run_until_settled()
+    model.run_until_stable()
     return manifest, sorted(group.interval for group in model.ranges)
 
 
@@ -211,8 +211,8 @@ def measure_distribution(options, name, processes, threads):
     vectors = DISTRIBUTIONS[name].generate_vectors(options.descriptors, DATA_SEED)
     queries = DISTRIBUTIONS[name].generate_vectors(options.queries, QUERY_SEED)
     nearest = find_nearest_rows([vectors], queries, options.k, options.jobs)
-    for row_count, each in rings.items():
-        runs = [measure_ring(*ring, vectors, queries, nearest, threads) for ring in each]
+    for row_count, measured_ring in rings.items():
+        runs = [measure_ring(*ring, vectors, queries, nearest, threads) for ring in measured_ring]
         yield f"{name}, fitted to {row_count:,}" if row_count else name, runs
 
 

@@ -193,11 +193,11 @@ def settle_ring(layout, rows, range_count):
     with mock.patch.object(model_workload, "sample_keys", return_value=(keys, np.zeros(len(keys)))):
         model = RingModel(model_workload.ModelWorkload(), manifest=layout.manifest)
     model.add_peers(GROUP_SIZE * range_count - len(model.get_peer_names()))
-    model.run_until_settled()
+    model.run_until_stable()
     model.run_for(
         model.workload.start_load(model.now, MODEL_ROWS_PER_RANGE * range_count, LOAD_RATE)
     )
-    model.run_until_settled()
+    model.run_until_stable()
     return sorted(group.interval for group in model.ranges)
 
 

@@ -175,7 +175,7 @@ async def compare_rings(rings, profile, workloads, rate, duration, round_count):
                 first = next(iter(rings.values()))
                 for name, ring in rings.items():
                     difference_count += sum(
-                        first.answers.get(i, each) != each for i, each in ring.answers.items()
+                        first.answers.get(i, answer) != answer for i, answer in ring.answers.items()
                     )
                     percentiles = 1000 * np.percentile(ring.latencies, [50, 99])
                     lines[name].append(

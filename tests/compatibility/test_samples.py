@@ -108,7 +108,9 @@ async def test_deduplication_records_survive(sample, expected):
             repeat = decode_write(Registration(bytes.fromhex(request_id), rows.encode()), 4)
             # The payloads differ, which only a record that is rebuilt from the log can tell.
             recorded = RowOutcome.APPLIED, RowOutcome.CONFLICT
-            assert state.apply_write(repeat, 0) in [bytes([each] * len(ids)) for each in recorded]
+            assert state.apply_write(repeat, 0) in [
+                bytes([outcome] * len(ids)) for outcome in recorded
+            ]
         assert state.table.compute_checksum(KEY_SPACE) == checksum
         assert state.history.floor == write_sample.REQUEST_FLOOR
         assert state.history.evicted_spans == (write_sample.EVICTED_SPAN,)

@@ -57,7 +57,7 @@ def run_doctor(peer):
     data_directory = peer.command[peer.command.index("--data-dir") + 1]
     command = [sys.executable, "-m", "topicring", "doctor", "--data-dir", data_directory, "--json"]
     result = subprocess.run(command, capture_output=True, timeout=TIMEOUT)
-    return result.returncode, {each["check"]: each for each in json.loads(result.stdout)}
+    return result.returncode, {finding["check"]: finding for finding in json.loads(result.stdout)}
 
 
 def register_rows(cluster, row_count, seed):

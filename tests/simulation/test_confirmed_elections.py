@@ -195,7 +195,7 @@ def test_elector_that_is_still_copying_gets_a_snapshot_before_the_first_commit(h
     async def run_steps():
         [nodes] = await harness.start_groups(1, founder_count=3)
         nodes += harness.add_nodes(2)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         copying = nodes[-1]
         copying.kill()
         copying.drive.wipe()
@@ -214,7 +214,7 @@ def test_new_copy_of_an_old_snapshot_is_not_confirmed_with_a_replaced_voter(harn
         [[founder, copying, replaced]] = await harness.start_groups(1, founder_count=3)
         replaced.decommission()
         others = [founder, *harness.add_nodes(3)]
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         await harness.register_rows(10)
         copying.kill()
         copying.drive.wipe()
@@ -258,7 +258,7 @@ async def restore_founders(harness, founder_count, restored_count):
     [founders] = await harness.start_groups(1, founder_count)
     images = {node: node.drive.image for node in founders}
     others = harness.add_nodes(4)
-    await harness.wait_until_settled()
+    await harness.wait_until_stable()
     await harness.register_rows(10)
     await asyncio.sleep(8.0)  # Learners defer their syncs.
     harness.exchange.monitor.observe_replica = lambda _: None  # It requires a single history.
@@ -283,7 +283,7 @@ def test_falsely_confirmed_disks_answer_from_old_data_until_the_first_contact(
         await asyncio.sleep(1.0)
         assert set(get_keys(restored[0])) < set(expected_keys)
         harness.exchange.fabric.remove_partition(partition)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert all(get_keys(node) == expected_keys for node in restored + others)
 
 
@@ -295,7 +295,7 @@ def test_group_whose_voters_are_all_rolled_back_together_loses_the_later_writes(
         await harness.register_rows(10)
         harness.exchange.monitor.observe_replica = lambda _: None
         reboot_nodes(nodes, images=images)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert all(get_keys(node) == old_keys for node in nodes)
 
 

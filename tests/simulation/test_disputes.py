@@ -75,7 +75,7 @@ def restart_nodes(nodes):
 
 
 async def check_no_dispute(harness):
-    await harness.wait_until_settled()
+    await harness.wait_until_stable()
     fences = [fence for n in harness.exchange.nodes.values() for fence in get_fences(n).fences]
     assert fences and not any(fence.disputes for fence in fences)
 
@@ -121,7 +121,7 @@ def test_operator_can_keep_either_side(harness, is_majority_kept):
             assert await harness.client.get_descriptor(expected_keys[0], node=node) is None
             assert not await harness.client.send_write(harness.create_registration(1), 2.0, node)
         await keep_side(majority[1], kept)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert harness.list_stored_keys() == expected_keys
         assert is_majority_kept or all(node.drive.image.quarantined for node in majority)
 
@@ -246,7 +246,7 @@ def test_range_records_that_arrive_before_their_fence_dissolve_no_group(harness)
     async def run_steps():
         [nodes] = await harness.start_groups(1)
         [learner] = harness.add_nodes(1)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         *minority, a, b, leader = sort_leader_last(nodes)
         with cut_off(harness, [*minority, learner]):  # With 3 members, the new group can commit.
             await harness.recover_ranges(learner)
@@ -368,6 +368,6 @@ def test_group_that_a_grant_replaces_on_purpose_quarantines_its_copies(harness, 
                     shortened = Fence(*astuple(fence)[:_FIELD_COUNT_OF_RELEASE_0_5])
                     await majority[0].process.run(add_fences(majority[0], [shortened]))
                     assert get_fences(majority[0]).is_disputed
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert harness.list_stored_keys() == expected_keys
         assert all(node.drive.image.quarantined for node in majority)

@@ -18,7 +18,7 @@ async def create_forks(harness, is_upgraded):
     harness.exchange.older_names = {f"p{index}" for index in range(7)}
     founders, images, others = await grow_from_cold_backup(harness)
     others += harness.add_nodes(2)
-    await harness.wait_until_settled()
+    await harness.wait_until_stable()
     for node in founders:
         cut_power([node])
         await asyncio.sleep(20)  # The group replaces this voter.

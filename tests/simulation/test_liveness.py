@@ -29,7 +29,7 @@ def test_leaderless_ranges_are_reported_until_their_voters_return(kill_counts, m
 
         for node in killed_nodes:
             node.start()
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         for node in killed_nodes + surviving_nodes:
             assert node.peer.find_leaderless_ids() == set()
 

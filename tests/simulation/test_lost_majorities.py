@@ -21,7 +21,9 @@ async def lose_majority(exchange):
     async with apply_load(exchange) as workload:
         await workload.wait_for_initial_rows()
         running, backups = list(exchange.nodes.values()), []
-        exchange.choose_seeds = lambda node: [each.address for each in running if each is not node]
+        exchange.choose_seeds = lambda node: [
+            running_node.address for running_node in running if running_node is not node
+        ]
         for _ in range(rng.randint(1, 3)):
             backups.append({node: node.drive.image for node in running})
             change = rng.choice(("none", "add", "replace", "replace"))

@@ -71,4 +71,4 @@ def test_range_with_rival_forks_counts_as_leaderless(monkeypatch):
         names = [others[0].name]
         report = await preview_recovery(others[0], names)
         await execute_plan(others[0], report)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()

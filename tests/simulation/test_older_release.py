@@ -95,7 +95,7 @@ def test_an_upgraded_ring_refuses_the_writes_of_a_downgraded_peer(harness, group
         old.kill()
         old.version += 1
         old.start()
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert await harness.client.send_write(harness.create_registration(30), node=old)
         await harness.check_nothing_is_lost()
 

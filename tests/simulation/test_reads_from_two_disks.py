@@ -170,7 +170,7 @@ async def apply_write_on_two_disks(controller, is_deletion):
     restart_node(leader)
     await asyncio.sleep(15.0)
     assert not any(node.replica.machine.pending for node in voters[:2])
-    far_key = max(keys, key=lambda each: np.linalg.norm(history.get_vector(each) - vector))
+    far_key = max(keys, key=lambda key: np.linalg.norm(history.get_vector(key) - vector))
     return key, far_key, voters
 
 
@@ -188,7 +188,7 @@ def test_only_reads_that_a_write_on_two_disks_could_change_are_partial(is_deleti
             assert not await client.query(near, 1, node=node)
             assert await client.query(far, 1, node=node)
             answers = await client.query_many([(near, 1, {}), (far, 1, {})], node=node)
-            assert [bool(each and not each.missing) for each in answers] == [False, True]
+            assert [bool(answer and not answer.missing) for answer in answers] == [False, True]
             with pytest.raises(UnavailableError):
                 await node.process.run(node.peer.coordinator.count_descriptors("lab", 3.0))
         third.start()

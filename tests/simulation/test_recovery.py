@@ -211,7 +211,7 @@ async def check_both_sides_keep_their_rows(harness, partition, sides):
         node.start()
     harness.add_nodes(5)
     harness.is_balancing = True
-    await harness.wait_until_settled()
+    await harness.wait_until_stable()
     assert harness.list_stored_keys() == expected_keys
 
 
@@ -311,7 +311,7 @@ def test_a_ring_without_any_copy_restarts_empty(harness):
         [takeover] = await harness.recover_ranges(nodes[0])
         assert takeover.empty_ranges == [str(KEY_SPACE)]
         harness.add_nodes(2)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         await harness.register_rows(3)
         await harness.exchange.wait_until_converged()
         assert len(harness.list_stored_keys()) == 3
@@ -336,7 +336,7 @@ def test_a_stale_survivor_takes_exactly_the_unowned_keys(harness, has_grown):
         assert bool(takeover.empty_ranges) == has_grown
         harness.add_nodes(4)
         harness.is_balancing = True
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert harness.list_stored_keys() == expected_keys
 
 
@@ -503,7 +503,7 @@ def test_a_duplicate_of_a_lost_registration_cannot_undo_a_later_deletion(harness
         stale.start()
         await harness.recover_ranges(stale)
         harness.add_nodes(2)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         key = registration.writes[0].key
         deletion = harness.client.create_deletion([key], "alpha")
         await stale.process.run(deletion.send(stale.peer.coordinator, 10.0))

@@ -67,7 +67,7 @@ async def check_convergence(harness, expected_keys):
     await harness.wait_until(lambda: all(node.is_ready for node in nodes))
     harness.add_nodes(4)  # In place of the lost ones.
     harness.is_balancing = True
-    await harness.wait_until_settled()
+    await harness.wait_until_stable()
     assert harness.list_stored_keys() == expected_keys
 
 

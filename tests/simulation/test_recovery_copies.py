@@ -104,7 +104,7 @@ def test_a_group_of_two_takes_over_the_keys_of_a_lost_neighbour(harness):
         harness.destroy_nodes(neighbours)
         [takeover] = await harness.recover_ranges(nodes[0])
         assert not takeover.is_new_group
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert harness.list_stored_keys() == expected_keys
 
 
@@ -151,7 +151,7 @@ def count_copies(nodes):
 async def reboot_survivors_without_space(harness):
     [[lost, *survivors]] = await harness.start_groups(1)
     await harness.register_rows(2000)
-    await harness.wait_until_settled()
+    await harness.wait_until_stable()
     limit_disks(survivors)
     harness.destroy_nodes([lost])
     for node in survivors:
@@ -198,9 +198,9 @@ def test_a_copy_is_kept_if_its_group_has_lost_its_committed_entries(harness, has
     async def run_steps():
         [[node, *_]] = map(sort_leader_last, await harness.start_groups(1))
         await harness.register_rows(2000)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         node.reboot()  # Its stored id now differs from the one that it uses.
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         limit_disks([node])
         term, index = node.replica.log.last_position
         error = StateRollbackError((term, index if has_lost_entries else index + 1))
@@ -219,7 +219,7 @@ def test_a_running_member_that_is_fenced_frees_its_space_without_a_timeout(harne
         [nodes] = await harness.start_groups(1)
         isolated, *lost, survivor = sort_leader_last(nodes)
         await harness.register_rows(2000)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         limit_disks([isolated])
         with harness.refuse_connections([isolated]):
             harness.destroy_nodes(lost)
@@ -237,7 +237,7 @@ def test_a_quarantined_copy_with_lost_writes_is_kept_and_named(harness):
         [nodes] = await harness.start_groups(1)
         stale, *lost = sort_leader_last(nodes)
         await harness.register_rows(2000)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         stale.kill()
         await harness.register_rows(5)
         await asyncio.sleep(LEADER_LOSS_DELAY)
@@ -246,7 +246,7 @@ def test_a_quarantined_copy_with_lost_writes_is_kept_and_named(harness):
         stale.start()
         await harness.recover_ranges(stale)
         harness.add_nodes(3)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         harness.restore_nodes(lost[:1])
         await asyncio.sleep(60)
         assert lost[0].drive.image.quarantined
@@ -259,12 +259,12 @@ def test_a_corrupt_copy_does_not_keep_its_peer_from_rejoining(harness):
     async def run_steps():
         [nodes] = await harness.start_groups(1)
         await harness.register_rows(2000)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         limit_disks(nodes[:1])
         nodes[0].kill()
         nodes[0].drive.corrupt()
         nodes[0].start()
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
 
 
 def test_a_later_term_is_preferred_to_a_longer_log(harness):

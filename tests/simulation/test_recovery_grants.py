@@ -173,7 +173,7 @@ def test_an_unreadable_peer_of_another_group_blocks_no_recovery(
     async def run_steps():
         await harness.start_groups(2)
         harness.add_nodes(1)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         nodes, neighbours = sorted(harness.get_groups(), key=len)
         bystander, *_, leader = sort_leader_last(neighbours)
         if fault == "failed disk":

@@ -145,7 +145,7 @@ def test_keys_that_have_moved_since_they_restarted_empty_are_restored(harness, i
             await harness.register_rows(400)
         harness.is_balancing = True
         await harness.wait_until(lambda: len(harness.get_groups()) == 2)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         harness.is_balancing = False
         expected_keys += (key for key in harness.list_stored_keys() if key not in lost_interval)
         await restore_group(neighbours[0], group)

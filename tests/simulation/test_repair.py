@@ -16,7 +16,7 @@ def get_learners(controller, group_id):
     return [node for node in controller.exchange.get_group_nodes(group_id) if node not in voters]
 
 
-def list_unwilling_voters(controller):
+def list_ineligible_voters(controller):
     groups = map(controller.get_voters, controller.get_group_ids())
     return [node.name for voters in groups for node in voters if node.avoids_voting]
 
@@ -75,11 +75,11 @@ async def test_ring_splits_only_once_each_group_can_have_5_willing_voters(contro
         node.avoids_voting = avoids_voting
         node.start()
     await asyncio.sleep(40.0)
-    assert not list_unwilling_voters(controller)
+    assert not list_ineligible_voters(controller)
     for _ in range(8):
         exchange.add_node()
     await exchange.wait_until(lambda: len(controller.get_group_ids()) == 3)
-    assert not list_unwilling_voters(controller)
+    assert not list_ineligible_voters(controller)
 
 
 @define_script_test(6, 5, **TIMEOUT)
@@ -89,7 +89,7 @@ async def test_learner_of_another_group_replaces_an_unwilling_voter(controller):
     node.avoids_voting = True
     node.start()
     controller.is_balancer_enabled = True
-    await controller.exchange.wait_until(lambda: not list_unwilling_voters(controller))
+    await controller.exchange.wait_until(lambda: not list_ineligible_voters(controller))
 
 
 @define_script_test(5, region_count=2, **TIMEOUT)
@@ -213,7 +213,7 @@ async def test_range_merges_once_its_willing_voters_have_left(controller):
         for node in voters:
             await node.leave()
     await asyncio.sleep(120.0)
-    assert not list_unwilling_voters(controller)
+    assert not list_ineligible_voters(controller)
 
 
 @define_script_test(5, 5, **TIMEOUT)
@@ -233,7 +233,7 @@ async def test_restart_of_a_willing_voter_beside_unwilling_peers_merges_no_range
     assert controller.get_group_ids() == group_ids
 
 
-async def add_unwilling_voters(controller):
+async def add_ineligible_voters(controller):
     """Start 5 peers with `--no-vote`, and return the original voters."""
     voters = controller.get_voters(controller.get_group_ids()[0])
     for _ in range(5):
@@ -246,7 +246,7 @@ async def add_unwilling_voters(controller):
 
 @define_script_test(5, **TIMEOUT)
 async def test_last_willing_voter_can_leave(controller):
-    voters = await add_unwilling_voters(controller)
+    voters = await add_ineligible_voters(controller)
     async with asyncio.timeout(60.0):
         for node in voters:
             await node.leave()
@@ -254,7 +254,7 @@ async def test_last_willing_voter_can_leave(controller):
 
 @define_script_test(5, **TIMEOUT)
 async def test_last_willing_voters_can_leave_together(controller):
-    voters = await add_unwilling_voters(controller)
+    voters = await add_ineligible_voters(controller)
     async with asyncio.timeout(60.0):
         for node in voters[2:]:
             await node.leave()

@@ -37,7 +37,7 @@ def test_a_member_that_catches_up_keeps_the_keys_of_a_lost_group(harness, fault)
         harness.destroy_nodes(target)
         stale.process.resume() if fault == "pause" else stale.start()
         await harness.recover_ranges(others[0])
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert harness.list_stored_keys() == expected_keys
 
 
@@ -84,5 +84,5 @@ def test_an_old_copy_that_returns_during_a_recovery_stops_it(harness, is_listed)
         with pytest.raises(UnavailableError, match="has changed since the survey"):
             await recovery
         await harness.recover_ranges(others[0])
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert harness.list_stored_keys() == expected_keys

@@ -18,7 +18,7 @@ async def move_keys(harness, source, target):
 
 async def check_recovery(harness, node, expected_keys):
     await harness.recover_ranges(node)
-    await harness.wait_until_settled()
+    await harness.wait_until_stable()
     missing_count = len(set(expected_keys) - set(harness.list_stored_keys()))
     assert not missing_count, "rows are missing"
 

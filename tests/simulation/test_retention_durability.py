@@ -48,7 +48,7 @@ async def catch_up_after_loss(harness, needs_snapshot):
 
 async def check_recovery(harness, node, expected_keys):
     await harness.recover_ranges(node)
-    await harness.wait_until_settled()
+    await harness.wait_until_stable()
     assert harness.list_stored_keys() == expected_keys
 
 
@@ -99,7 +99,7 @@ def test_a_member_without_room_for_a_snapshot_does_not_block_a_recovery(harness)
             await preview_recovery(others[0])
         await harness.recover_ranges(others[0])
         stale.drive.capacity_bytes = math.inf
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert harness.list_stored_keys() == expected_keys
 
 

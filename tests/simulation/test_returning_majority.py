@@ -242,7 +242,7 @@ async def check_stale_side_until_contact(harness, founder, stale_nodes, interval
         assert await harness.client.get_descriptor(key, node=node) is None
     await keep_side(founder, stale_nodes[0])
     harness.is_balancing = True
-    await harness.wait_until_settled()
+    await harness.wait_until_stable()
     assert [key for key in harness.list_stored_keys() if key in interval] == expected_keys
 
 

@@ -30,7 +30,7 @@ def test_second_group_gives_way_although_its_wall_clocks_are_earlier(harness):
             patch.setattr("topicring.raft.core.recovery._RANDOM_BITS", 1)  # Gives the lower id.
             await form_second_group(harness, founders, images, others)
         resume_nodes(others)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert all(get_keys(node) == expected_keys for node in founders + others)
 
     harness.run_test(run_steps)
@@ -47,7 +47,7 @@ def test_second_group_gives_way_although_a_member_without_proof_has_the_first_co
         with Controller(harness.exchange).partition_nodes(electors, others):
             resume_nodes(others)
             await asyncio.sleep(20)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert all(get_keys(node) == expected_keys for node in founders + others)
 
     harness.run_test(run_steps)
@@ -89,7 +89,7 @@ def test_rival_forks_stop_until_an_operator_chooses(harness, is_second_kept):
             await preview_recovery(nodes[1])
         report = await preview_recovery(nodes[1], [kept.name])
         await execute_plan(nodes[1], report)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert all(get_keys(node) == expected_keys for node in nodes)
 
     harness.run_test(run_steps)

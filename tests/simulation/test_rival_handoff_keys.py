@@ -58,7 +58,7 @@ def test_kept_side_has_its_writes_to_the_moved_keys(harness, kept_index, writer_
         await check_dispute(leaders)
         await keep_side(leaders[0], leaders[kept_index])
         harness.is_balancing = True
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         deleted_keys = [moved_keys[index] for index in writer_indices if index == kept_index]
         assert harness.list_stored_keys() == [k for k in keys if k not in deleted_keys]
 
@@ -78,7 +78,7 @@ def test_kept_side_is_restored_although_a_founder_has_quarantined_its_copy(harne
         assert founder.drive.image.quarantined
         await keep_side(leaders[0], leaders[0])
         harness.is_balancing = True
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert harness.list_stored_keys() == [k for k in keys if k != moved_keys[0]]
 
 

@@ -21,9 +21,9 @@ async def create_rivals(harness, row_counts):
         await harness.recover_ranges(founder)
         if row_count:
             side += harness.add_nodes(2)
-            await harness.wait_until_settled()
+            await harness.wait_until_stable()
             await harness.register_rows(row_count)
-            await harness.wait_until_settled()
+            await harness.wait_until_stable()
         sides.append((side, get_keys(founder)))
         harness.destroy_nodes(side)
     return sides
@@ -39,7 +39,7 @@ def test_rivals_wait_for_the_operator_whichever_side_has_writes(harness, row_cou
         assert not any(node.drive.image.quarantined for node in nodes)
         await keep_side(other[0], kept[-1])
         harness.add_nodes(2)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert harness.list_stored_keys() == expected_keys
 
 
@@ -55,7 +55,7 @@ def test_a_side_that_cannot_be_surveyed_does_not_lose_by_default(harness):
         harness.restore_nodes(written)
         await check_dispute(written)
         await keep_side(unwritten[0], written[0])
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert harness.list_stored_keys() == expected_keys
 
 
@@ -87,14 +87,14 @@ def test_kept_side_has_the_writes_from_before_its_recovery(harness, early_count,
         harness.restore_nodes([leader])
         await harness.recover_ranges(leader)
         harness.add_nodes(2)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         if late_count:
             await harness.register_rows(late_count)
 
         harness.restore_nodes([early])
         await check_dispute([leader, early])
         await keep_side(leader, early)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert harness.list_stored_keys() == expected_keys
 
 
@@ -138,7 +138,7 @@ def test_an_interrupted_choice_has_to_be_made_again(harness, kept_index):
         with pytest.raises(UnavailableError, match="--keep"):
             await preview_recovery(kept)
         await keep_side(kept, kept)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert harness.list_stored_keys() == expected_keys
 
 
@@ -159,7 +159,7 @@ def test_a_third_side_stops_the_range_again_after_a_choice(harness, late_count):
             await harness.recover_ranges(node)
             if node is third and late_count:
                 side += harness.add_nodes(2)
-                await harness.wait_until_settled()
+                await harness.wait_until_stable()
                 await harness.register_rows(late_count)
             harness.destroy_nodes(side)
         harness.restore_nodes([stale, current])
@@ -170,5 +170,5 @@ def test_a_third_side_stops_the_range_again_after_a_choice(harness, late_count):
         harness.restore_nodes(side)
         await check_dispute([third, current])
         await keep_side(third, current)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         assert harness.list_stored_keys() == expected_keys

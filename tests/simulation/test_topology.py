@@ -15,7 +15,7 @@ from topicring.transport.pool import IDLE_TIMEOUT, SWEEP_INTERVAL
 LAYOUT = Layout(region_count=2, group_count=4, hosts_per_region=8, rows_per_range=200)
 
 
-def run_on_settled_ring(test, seed_probability=0.0):
+def run_on_stable_ring(test, seed_probability=0.0):
     """With a positive `seed_probability`, a leader sometimes has a link to a seed as well."""
 
     async def run_script(exchange):
@@ -58,7 +58,7 @@ def check_links(exchange):
             assert all(map(node.peer.endpoint.is_connected, partners))
 
 
-@run_on_settled_ring
+@run_on_stable_ring
 async def test_requests_and_an_election_open_no_link(exchange):
     check_links(exchange)
     for node in exchange.nodes.values():
@@ -69,7 +69,7 @@ async def test_requests_and_an_election_open_no_link(exchange):
     assert not new_links
 
 
-@functools.partial(run_on_settled_ring, seed_probability=SEED_PROBABILITY)
+@functools.partial(run_on_stable_ring, seed_probability=SEED_PROBABILITY)
 async def test_only_leaders_open_links_when_they_gossip_with_seeds(exchange):
     check_links(exchange)
     new_links, leader_names = await run_requests_and_election(exchange)
@@ -95,7 +95,7 @@ async def run_requests_and_election(exchange):
     return list_links(exchange) - links, leader_names | {leader.name}
 
 
-@run_on_settled_ring
+@run_on_stable_ring
 async def test_requests_to_a_range_without_a_quorum_open_few_links(exchange):
     links, traffic = list_links(exchange), Traffic(exchange)
     record = next(iter(get_partners(next(iter(exchange.nodes.values())))))
@@ -112,7 +112,7 @@ async def test_requests_to_a_range_without_a_quorum_open_few_links(exchange):
     assert len(list_links(exchange) - links) // 2 <= 2 * len(exchange.nodes)
 
 
-@run_on_settled_ring
+@run_on_stable_ring
 async def test_peer_that_is_cut_off_from_a_group_reaches_it_through_a_sibling(exchange):
     node = next(iter(exchange.nodes.values()))
     record, partners = next(iter(get_partners(node).items()))

@@ -84,7 +84,7 @@ def test_a_recovery_waits_until_its_fast_clocks_are_corrected(monkeypatch):
             node.host.synchronize_wall_clock()
         await harness.recover_ranges(survivors[0])
         harness.add_nodes(3)
-        await harness.wait_until_settled()
+        await harness.wait_until_stable()
         await harness.register_rows(10)
         node = survivors[0]
         [result] = await node.process.run(earlier_request.send(node.peer.coordinator, 5.0))

@@ -61,7 +61,7 @@ def _prefer_counts(count: int, preferred: list[int], window: tuple[float, float]
     The result is continuous, so a peer that comes and goes never splits or merges many ranges.
     """
     lowest, highest = preferred[0] / 2, preferred[-1] * 2
-    knots = [(factor * each, each) for each in preferred for factor in window]
+    knots = [(factor * target, target) for target in preferred for factor in window]
     for (start, low), (end, high) in pairwise([(lowest, lowest), *knots, (highest, highest)]):
         if start <= count <= end:
             return int(low + (high - low) * (count - start) / (end - start))

@@ -237,11 +237,11 @@ class BulkWrite:
         write = RunningWrite(batch.get_items(indices))
         try:
             self._session.check_open(self._close_count)
-            is_settled = yield from self._cancel_unknown_rows(call, write.items)
+            are_cancelled = yield from self._cancel_unknown_rows(call, write.items)
         except TopicringError as error:
             batch.record_error(error)
             return
-        if not is_settled:
+        if not are_cancelled:
             yield from self._write_halves(batch)
             return
         with track_write(self._session, call, write):

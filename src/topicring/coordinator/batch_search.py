@@ -213,16 +213,18 @@ class BatchSearch:
     async def _wait_for_round(self, round_plan: _RoundPlan, remaining: float) -> None:
         """A round that stalls continues beside the later ones, and each of its replies counts."""
         context, claim, searches = self._context, self._claim, self._unfinished
-        self._round_plans = [each for each in (*self._round_plans, round_plan) if each.targets]
+        self._round_plans = [plan for plan in (*self._round_plans, round_plan) if plan.targets]
         self._requested.update(round_plan.targets)
         is_withheld = any(search.plan.is_withheld for search in searches)
-        if not (is_withheld or any(each.plan.is_wide(len(each.pending)) for each in searches)):
+        if not (
+            is_withheld or any(search.plan.is_wide(len(search.pending)) for search in searches)
+        ):
             claim.release_slot()
 
         def can_continue() -> bool:
             if is_withheld and claim.try_acquire_slot():
                 return True
-            open_count = sum(len(each.targets) for each in self._round_plans)
+            open_count = sum(len(plan.targets) for plan in self._round_plans)
             if not is_withheld and claim.has_only_stragglers(len(self._requested), open_count):
                 claim.release_slot()
             if not target_count:

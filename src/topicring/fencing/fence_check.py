@@ -199,7 +199,9 @@ class FenceCheck:
     def _is_only_group(self) -> bool:
         """Return whether the group owns all keys, also after its unapplied entries."""
         state, pending = self._replica.state, self._replica.machine.pending.values()
-        has_handoff = state.handoff is not None or any(isinstance(each, Step) for each in pending)
+        has_handoff = state.handoff is not None or any(
+            isinstance(command, Step) for command in pending
+        )
         return state.interval == KEY_SPACE and not has_handoff
 
     def _resume_unless_fenced(self) -> None:

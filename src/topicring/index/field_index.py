@@ -33,7 +33,7 @@ def estimate_build_work(segment: Segment, fields: Iterable[IndexKey]) -> int:
     """Return the work of building indexes on `fields`, in the units of `index.filtered_search`."""
     row_work = PAYLOAD_WORK * len(segment.states)
     byte_work = segment.payload_bytes // BYTES_PER_WORK * (2 if segment.dictionary else 1)
-    return sum(row_work + byte_work * (each.field != PUBLISHER_FIELD) for each in fields)
+    return sum(row_work + byte_work * (field.field != PUBLISHER_FIELD) for field in fields)
 
 
 def is_indexing_due(segment: Segment) -> bool:
@@ -57,7 +57,7 @@ def select_rows(
     mask = np.ones(len(segment.states), np.bool_)
     for clause, (first, last, *_) in zip(clauses, table.tolist(), strict=True):
         check_cancelled()
-        index = _ensure_index(segment, clause.index_key, [each.index_key for each in clauses])
+        index = _ensure_index(segment, clause.index_key, [other.index_key for other in clauses])
         strings = data, _select_boundaries(clause, offsets, first, last), clause.is_negated
         marks = np.zeros(len(mask), np.bool_)
         marks[list_rows(*index, *strings, len(index.rows))] = True
@@ -108,10 +108,10 @@ def _retain_index(
         return
     retained: dict[IndexKey, Any] = {}
     free_bytes = MAX_BYTES_PER_ROW * len(segment.states)
-    for name, each in {field: index, **segment.field_indexes}.items():
-        byte_count = sum(array.nbytes for array in each)
+    for name, field_index in {field: index, **segment.field_indexes}.items():
+        byte_count = sum(array.nbytes for array in field_index)
         has_capacity = byte_count <= free_bytes and len(retained) < MAX_INDEX_COUNT
         if name == field or name in kept_fields or has_capacity:
-            retained[name] = each
+            retained[name] = field_index
             free_bytes -= byte_count
     segment.field_indexes = retained

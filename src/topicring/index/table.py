@@ -382,8 +382,8 @@ class DescriptorTable:
             self._set_segments(self._segments)
         if plan := plan_merge(self._segments, policy):
             # The largest source's dictionary saves the most recompression.
-            owners = [*sorted(plan.sources, key=lambda each: -each.cold_bytes), *self._segments]
-            dictionaries = dict.fromkeys(each.dictionary for each in owners if each.dictionary)
+            owners = [*sorted(plan.sources, key=lambda source: -source.cold_bytes), *self._segments]
+            dictionaries = dict.fromkeys(owner.dictionary for owner in owners if owner.dictionary)
             self._compaction = Compaction(plan, list(dictionaries))
         return self._compaction
 

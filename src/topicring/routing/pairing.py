@@ -154,7 +154,7 @@ class _Pairing:
             for index, region in enumerate(sorted(layout.regions))
             for slot, peer in layout.regions[region].items()
         ]
-        return [peer for _, peer in sorted(ranked, key=lambda each: (each[0], each[1].name))]
+        return [peer for _, peer in sorted(ranked, key=lambda pair: (pair[0], pair[1].name))]
 
     def _order_slots(self, peers: dict[int, PeerInfo]) -> list[PeerInfo]:
         return [peers[slot] for slot in sorted(peers, key=lambda peer: _mix_bits(self._seed, peer))]

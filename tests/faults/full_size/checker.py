@@ -68,7 +68,11 @@ class DigestChecker(Checker):
             (query, self._check_digest(query, rows))
             for query, (rows, _) in zip(answers, required, strict=True)
         ]
-        violations = [Violation(*finding, call) for call, each in findings for finding in each]
+        violations = [
+            Violation(*finding, call)
+            for call, call_findings in findings
+            for finding in call_findings
+        ]
         return super().find_violations(history) + violations
 
     def get_last_rank(self, query):

@@ -104,7 +104,7 @@ class RingModel:
         for _ in range(round(duration / TICK)):
             self._run_tick()
 
-    def run_until_settled(self, quiet_period=25.0, timeout=400.0):
+    def run_until_stable(self, quiet_period=25.0, timeout=400.0):
         """Return the seconds until the last change; about `timeout` if the changes never end.
 
         A bulk load that the leaders delay counts as a change until it ends.
@@ -166,7 +166,8 @@ class RingModel:
     def _is_load_delayed(self):
         """Each batch has rows for every range that is being loaded, so it waits for the slowest."""
         return any(
-            each.is_growth_limited and each.load_paced_until > self.now for each in self.ranges
+            ring_range.is_growth_limited and ring_range.load_paced_until > self.now
+            for ring_range in self.ranges
         )
 
     def _charge_growth(self, group):

@@ -97,7 +97,7 @@ class Checker:
         }
         # A register without an id was never acknowledged, so no response has to contain it.
         ordered = [*self._baseline_registers.values(), *self._written_registers.values()]
-        ordered.sort(key=lambda each: (not each.id, each.id or ""))
+        ordered.sort(key=lambda row: (not row.id, row.id or ""))
         vectors = convert_to_stored([register.vector for register in ordered], self.metric)
         for register, vector in zip(ordered, vectors, strict=True):
             register.vector = vector
@@ -121,7 +121,11 @@ class Checker:
             (call, self._check_neighbours(call, *neighbours, Span(call.start, call.end, shifts)))
             for call, neighbours in zip(answers, all_neighbours, strict=True)
         ]
-        return [Violation(*finding, call) for call, each in findings for finding in each]
+        return [
+            Violation(*finding, call)
+            for call, call_findings in findings
+            for finding in call_findings
+        ]
 
     def get_last_rank(self, call):
         return reads.get_last_rank(self._convert_query(call), call.rows)

@@ -19,7 +19,7 @@ async def grow_from_cold_backup(harness):
     start_nodes(founders)
     await harness.exchange.wait_until_converged()
     others = harness.add_nodes(2)
-    await harness.wait_until_settled()
+    await harness.wait_until_stable()
     await harness.register_rows(10)
     await asyncio.sleep(2)
     return founders, images, others

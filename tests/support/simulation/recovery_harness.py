@@ -62,7 +62,7 @@ class RecoveryHarness:
         for _ in range(group_count - 1):
             await self.add_group()
         self.is_balancing = False
-        await self.wait_until_settled()
+        await self.wait_until_stable()
         return self.get_groups()
 
     async def add_group(self):
@@ -71,7 +71,7 @@ class RecoveryHarness:
         await self.wait_until(lambda: len(self.get_groups()) == expected_count)
         await self.exchange.wait_until_converged()
 
-    async def wait_until_settled(self):
+    async def wait_until_stable(self):
         await asyncio.sleep(16)  # Gossip stores the contacts of every peer.
         await self.exchange.wait_until_converged()
 
@@ -139,7 +139,7 @@ class RecoveryHarness:
             yield
 
     async def check_nothing_is_lost(self):
-        await self.wait_until_settled()
+        await self.wait_until_stable()
         await self.workload.check_service()
 
     def list_stored_keys(self):

@@ -113,7 +113,7 @@ async def split_without_one_member(harness, group_count):
     for _ in range(group_count - 1):
         await harness.add_group()
     harness.is_balancing = False
-    await harness.wait_until_settled()
+    await harness.wait_until_stable()
     return stale, harness.get_groups()
 
 

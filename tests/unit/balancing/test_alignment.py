@@ -23,14 +23,14 @@ def manifest():
 def build_model(manifest, peer_count=PEER_COUNT, profile="topics"):
     model = RingModel(ModelWorkload(profile, manifest=manifest), manifest=manifest)
     model.add_peers(peer_count - 5)
-    model.run_until_settled()
+    model.run_until_stable()
     model.action_counts.clear()
     return model
 
 
 def load_rows(model, is_sorted=False):
     model.run_for(model.workload.start_load(model.now, ROW_COUNT, 100_000, is_sorted))
-    assert model.run_until_settled() < 200
+    assert model.run_until_stable() < 200
 
 
 def count_misaligned(model):
@@ -54,7 +54,7 @@ def test_ring_aligns_after_a_sorted_load_and_growth(manifest, initial_peer_count
     model = build_model(manifest, initial_peer_count)
     load_rows(model, is_sorted=True)
     model.add_peers(PEER_COUNT - initial_peer_count)
-    model.run_until_settled()
+    model.run_until_stable()
     assert (len(model.ranges), count_misaligned(model)) == (RANGE_COUNT, 0)
     assert model.compute_imbalance() <= 1.25
 

@@ -11,14 +11,14 @@ from tests.support.balancing.ring_model import RingModel
 def build_model(peer_count, profile="topics", **options):
     model = RingModel(ModelWorkload(profile), **options)
     model.add_peers(peer_count - 5)
-    assert model.run_until_settled() < 45
+    assert model.run_until_stable() < 45
     model.action_counts.clear()
     return model
 
 
 def load_rows(model, row_count, is_sorted=False):
     model.run_for(model.workload.start_load(model.now, row_count, 100_000, is_sorted))
-    return model.run_until_settled()
+    return model.run_until_stable()
 
 
 @pytest.fixture
@@ -79,7 +79,7 @@ def test_flash_crowd_moves_only_learners():
     model.action_counts.clear()
     model.workload.query_rate, model.workload.hot_topic = 500, 50
     imbalance = model.compute_query_imbalance()
-    assert model.run_until_settled() < 60
+    assert model.run_until_stable() < 60
     assert model.compute_query_imbalance() < 2 < imbalance
     move_count = model.action_counts["Donate"]
     model.run_for(120)
@@ -94,7 +94,7 @@ def test_flash_crowd_moves_only_learners():
 def test_flash_crowd_shares_scarce_learners_evenly(loaded_model):
     workload, ranges = loaded_model.workload, loaded_model.ranges
     workload.query_rate, workload.hot_topic = 400, 50
-    assert loaded_model.run_until_settled() < 60
+    assert loaded_model.run_until_stable() < 60
     hot = [
         ring_range
         for ring_range in ranges
@@ -114,7 +114,7 @@ def test_large_group_grows_only_if_its_members_are_busy(query_rate, is_enlarged)
     load_rows(model, 1_500_000)
     model.workload.query_rate, model.workload.hot_topic = query_rate, 50
     assert model.compute_query_imbalance() > 2
-    assert model.run_until_settled() < 200
+    assert model.run_until_stable() < 200
     largest = max(model.ranges, key=lambda group: len(group.members))
     assert (len(largest.members) > (25 if is_enlarged else 22)) == is_enlarged
 
@@ -124,7 +124,7 @@ def test_write_surge_is_spread(loaded_model):
     workload.start_surge(loaded_model.now, duration=120, writes_per_second=500)
     loaded_model.run_for(120)
     assert max(workload.compute_write_rate(group.interval) for group in loaded_model.ranges) < 220
-    assert loaded_model.run_until_settled() < 60
+    assert loaded_model.run_until_stable() < 60
 
 
 def test_write_surge_near_the_limit_of_a_small_ring_settles():
@@ -170,10 +170,10 @@ def test_exchange_shrinks_to_three_peers_and_grows_again():
     load_rows(model, 50_000)
     while len(names := model.get_peer_names()) > 3:
         model.remove_peer(model.rng.choice(names))
-        assert model.run_until_settled() < 60
+        assert model.run_until_stable() < 60
     assert [len(group.members) for group in model.ranges] == [3]
     model.add_peers(17)
-    assert model.run_until_settled() < 90
+    assert model.run_until_stable() < 90
     assert len(model.ranges) == 4
     assert model.compute_imbalance() <= 1.25
 
@@ -183,7 +183,7 @@ def test_groups_span_regions_that_join_one_after_the_other():
     for index in range(6):
         model.add_peers(16, f"host{index or ''}", f"region{index // 2 or ''}")
         model.run_for(15)
-    assert model.run_until_settled() < 120
+    assert model.run_until_stable() < 120
     for group in model.ranges:
         regions = Counter(member.peer.region for member in group.members if member.is_voter)
         assert sorted(regions.values()) == [1, 2, 2]
@@ -195,7 +195,7 @@ def test_groups_span_institutions_that_join_one_after_the_other(institution_coun
     for index in range(institution_count):
         model.add_peers(60 // institution_count, institution=str(index or ""))
         model.run_for(15)
-    assert model.run_until_settled() < 200
+    assert model.run_until_stable() < 200
     for group in model.ranges:
         counts = Counter(member.peer.institution for member in group.members if member.is_voter)
         assert sorted(counts.values()) == expected_counts
@@ -205,7 +205,7 @@ def test_each_group_gets_readers_on_two_hosts_of_each_region():
     model = RingModel(ModelWorkload(), group_size=10)
     for index in range(16):
         model.add_peers(8, f"host{index or ''}", f"region{index // 4 or ''}")
-    model.run_until_settled()
+    model.run_until_stable()
     assert load_rows(model, 1_500_000) < 120
     for group in model.ranges:
         hosts = {member.peer.host: member.peer.region for member in group.members}

@@ -40,7 +40,9 @@ def merge_rows(table, policy):
         assert row_count <= SMALL_SEGMENT_ROWS
         copied_count += row_count
         assert copied_count < 3 * ROW_COUNT
-        peak_count = max(peak_count, row_count + sum(len(each.states) for each in table._segments))
+        peak_count = max(
+            peak_count, row_count + sum(len(segment.states) for segment in table._segments)
+        )
         table.finish_compaction(compaction)
     return copied_count, peak_count
 

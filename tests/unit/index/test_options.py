@@ -108,8 +108,8 @@ def test_random_options_during_writes(metric):
         for file in store.files:
             file.is_cached = False
         deleted_key = (expected[0][1] if expected else None) or rng.choice(list(reference.rows))
-        for each in tables:
-            each.delete(deleted_key, None)
+        for other_table in tables:
+            other_table.delete(deleted_key, None)
         upsert_rows(rng, manifest, tables, rng.choice([1, 1, 1, 5]))
         assert decode_hits(view.search(query, interval)) == expected
         view.work += 1 << 40  # Masks are due.

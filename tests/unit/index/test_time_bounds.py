@@ -89,7 +89,7 @@ def select_values(table, values, condition):
     hits = HITS_DECODER.decode(selection.encoded_hits)
     rows = sorted(int(json.loads(payload)["source"]) for *_, payload in hits)
     conditions = {"metadata.x": condition}
-    expected = [each for each in values if matches_filter(conditions, {"metadata": {"x": each}})]
+    expected = [value for value in values if matches_filter(conditions, {"metadata": {"x": value}})]
     assert [values[row] for row in rows] == expected, condition
     return expected
 
@@ -104,7 +104,7 @@ def test_utc_bound_orders_rfc_3339_times_and_matches_nothing_else(table):
         slices = [INSTANTS[index + 1 :], INSTANTS[index:], INSTANTS[:index], INSTANTS[: index + 1]]
         for operator, rows in zip(OPERATORS, slices, strict=True):
             for text in row:
-                expected = [each for other_row in rows for each in other_row]
+                expected = [row_id for other_row in rows for row_id in other_row]
                 assert select_values(table, VALUES, {operator: {"utc": text}}) == expected
 
 

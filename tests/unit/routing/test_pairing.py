@@ -85,7 +85,10 @@ def test_absence_and_replacement_change_no_other_link():
     members = assign_slots([absent, *remaining, joiner])
     assert [member.slot for member in members] == [None, *(m.slot for m in remaining), lost.slot]
     replaced = replace(other, members=members[1:], absent_members=members[:1])
-    expected = {(peer, joiner.peer if each == lost.peer else each) for peer, each in links}
+    expected = {
+        (peer, joiner.peer if linked_peer == lost.peer else linked_peer)
+        for peer, linked_peer in links
+    }
     assert list_links(own, replaced) == expected
 
 

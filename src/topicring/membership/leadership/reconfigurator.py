@@ -63,7 +63,7 @@ LEAVE_REQUEST_LIFETIME = 8.0
 SPREAD_CHECK_PERIOD = 15.0
 # A new leader that is leaving, or has `--no-vote`, waits this long for leave requests. Otherwise it
 # would transfer back to a predecessor that is leaving.
-UNWILLING_TRANSFER_DELAY = 2.0
+INELIGIBLE_TRANSFER_DELAY = 2.0
 
 
 class Reconfigurator:
@@ -76,7 +76,7 @@ class Reconfigurator:
         self._admission_expiries: dict[MemberId, float] = {}  # Of new peers, until they catch up.
         self._leave_expiries: dict[MemberId, float] = {}
         self._next_spread_check = context.runtime.get_time() + SPREAD_CHECK_PERIOD
-        self._unwilling_transfer_time = context.runtime.get_time() + UNWILLING_TRANSFER_DELAY
+        self._ineligible_transfer_time = context.runtime.get_time() + INELIGIBLE_TRANSFER_DELAY
         self._is_splitting = False
         self._has_requests = Signal()
         # Held from reading the configuration until its successor is applied.
@@ -232,9 +232,9 @@ class Reconfigurator:
         """Take one step toward a healthy configuration. Return whether there was one to take."""
         own_id = self._replica.identity.member_id
         async with self._change_lock:
-            is_due = self._context.runtime.get_time() >= self._unwilling_transfer_time
-            is_unwilling = own_id in self._leave_expiries or self._has_more_willing_voter()
-            if (is_due and is_unwilling) or self._is_blocking_spread():
+            is_due = self._context.runtime.get_time() >= self._ineligible_transfer_time
+            is_ineligible = own_id in self._leave_expiries or self._has_more_eligible_voter()
+            if (is_due and is_ineligible) or self._is_blocking_spread():
                 await self.transfer_leadership()
             members = self._log.configuration.members
             planned = self._add_requested_changes(await self._plan_confirmed_members() or members)
@@ -245,7 +245,7 @@ class Reconfigurator:
             self.send_removal_notices(removed)
         return True
 
-    def _has_more_willing_voter(self) -> bool:
+    def _has_more_eligible_voter(self) -> bool:
         return self._context.endpoint.local.avoids_voting and any(
             state.member.is_voter and state.is_healthy and not state.member.peer.avoids_voting
             for state in self.get_states()

@@ -72,13 +72,13 @@ def count_matched_keys(
         if deletion.publisher in (None, publisher)
     }
     span = deletion.get_span()
-    for each in pending:
+    for command in pending:
         if (
-            isinstance(each, Write)
-            and (each.rows, each.publisher) == (None, deletion.publisher)
-            and each.get_span().overlaps(span)
+            isinstance(command, Write)
+            and (command.rows, command.publisher) == (None, deletion.publisher)
+            and command.get_span().overlaps(span)
         ):
-            matched_keys.difference_update(split_keys(each.keys))
+            matched_keys.difference_update(split_keys(command.keys))
     return len(matched_keys)
 
 
@@ -115,7 +115,7 @@ class RecordLimiter:
     ) -> bool:
         """Return whether a full range may record `key_count` keys that free no space."""
         now = self._runtime.get_time()
-        times = {each: time for each, time in self._refill_times.items() if time > now}
+        times = {refill_key: time for refill_key, time in self._refill_times.items() if time > now}
         net_count = key_count - _REFUNDED_KEYS_PER_MATCH * matched_count
         duration = _ALLOWANCE_PERIOD * net_count * _MARGIN_BYTES_PER_ID / max(margin_bytes, 1)
         times[None] = times.get(None, now) + duration
