@@ -8,7 +8,7 @@ from functools import partial
 from typing import Protocol, TypeVar
 
 from topicring.protocol.raft_state import Entry, HardState
-from topicring.storage.disk import Converter, DiskSpace, Identity, Snapshot, StoredReplica
+from topicring.storage.disk import Converter, DiskSpace, Identity, Snapshot, StoredEntries, StoredReplica
 from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.storage.file_store import DiskFileStore
 from topicring.storage.file_system import (
@@ -18,7 +18,7 @@ from topicring.storage.file_system import (
     measure_files,
     translate_errors,
 )
-from topicring.storage.files import Content, StoredFile
+from topicring.storage.files import Content, FileStore, StoredFile
 from topicring.storage.records import FORMAT_VERSION
 from topicring.storage.replica_store import ReplicaStore
 from topicring.storage.threads import DiskExecutor, Lane
@@ -109,6 +109,21 @@ class DataDirectory:
         operation = partial(self._store.verify_files, max_bytes)
         await self._submit("verify_replica", Lane.BACKGROUND, operation)
 
+    def write_files(self, function: Callable[[FileStore], T]) -> asyncio.Future[T]:
+        return self._submit_unchecked("write_files", Lane.BACKGROUND, partial(function, self.files))
+
+    def limit_old_logs(self, spare_bytes: int, max_bytes: int, needed_index: int | None) -> None:
+        self._store.history.set_limits(spare_bytes, max_bytes, needed_index)
+
+    async def read_entries(
+        self, previous_index: int, last_index: int, max_bytes: int
+    ) -> StoredEntries | None:
+        operation = partial(self._store.read_entries, previous_index, last_index, max_bytes)
+        return await self._submit_unchecked("read_entries", Lane.BACKGROUND, operation)
+
+    def list_files(self) -> list[StoredFile]:
+        return self._store.list_files()
+
     def list_damaged_files(self) -> list[StoredFile]:
         return self._store.list_damaged_files()
 
@@ -141,7 +156,8 @@ class DataDirectory:
         def measure() -> DiskSpace:
             self._store.check_files()
             free_bytes, total_bytes = self._file_system.measure_capacity(self._directory)
-            used_bytes = sum(measure_files(self._file_system, self._directory).values())
+            used_bytes = old_log_bytes = self._store.history.count_bytes()
+            used_bytes += sum(measure_files(self._file_system, self._directory).values())
             replica_bytes, checkpoint_bytes = self._store.count_bytes()
             return DiskSpace(
                 free_bytes=max(0, min(free_bytes, self.max_bytes - used_bytes)),
@@ -150,15 +166,16 @@ class DataDirectory:
                 is_over_limit=used_bytes >= self.max_bytes,
                 replica_bytes=replica_bytes,
                 checkpoint_bytes=checkpoint_bytes,
+                old_log_bytes=old_log_bytes,
             )
 
         self._watermark.check_lock()
-        if self.files.releases:
-            self._submit_unchecked("free_files", Lane.BACKGROUND, self.files.free_released_files)
+        if self.files.releases or self._store.has_excess_logs():
+            self._submit_unchecked("free_files", Lane.BACKGROUND, self._store.free_files)
         return await self._submit("measure_space", Lane.FOREGROUND, measure)
 
     async def free_files(self) -> None:
-        await self._submit_unchecked("free_files", Lane.BACKGROUND, self.files.free_released_files)
+        await self._submit_unchecked("free_files", Lane.BACKGROUND, self._store.free_files)
 
     def read_watermark(self) -> bytes | None:
         return self._watermark.read()

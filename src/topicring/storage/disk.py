@@ -3,13 +3,15 @@
 import asyncio
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-from typing import Protocol
+from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
 
 from topicring.model.ring import GroupId, MemberId, RingId
 from topicring.protocol.raft_state import Entry, HardState, IdOrigin, Position, SnapshotPoint
 from topicring.storage.files import Content, FileStore, StoredFile
+
+T = TypeVar("T")
 
 # Turns the chunks of a snapshot of formats 1 to 3 into this format's content. It may block.
 Converter = Callable[[Iterable[bytes], FileStore], Content]
@@ -44,6 +46,12 @@ class StoredReplica:
     group_clock_offset: float | None = None
 
 
+class StoredEntries(NamedTuple):
+    previous_term: int
+    entries: list[Entry]
+    remaining_bytes: int  # On the disk, from the first of `entries` to the end of the log.
+
+
 @dataclass(frozen=True)
 class DiskSpace:
     free_bytes: int
@@ -52,6 +60,7 @@ class DiskSpace:
     is_over_limit: bool = False  # Over the operator's limit, which the other fields respect.
     replica_bytes: int = 0  # Of the open replica's files and log.
     checkpoint_bytes: int = 0  # Of the new files that no checkpoint names yet.
+    old_log_bytes: int = 0  # See `Disk.limit_old_logs`.
 
     @property
     def margin_bytes(self) -> int:
@@ -108,6 +117,26 @@ class Disk(Protocol):
 
         Raises `CorruptDataError` for a damaged log. `list_damaged_files` has the other damage.
         """
+
+    def write_files(self, function: Callable[[FileStore], T]) -> asyncio.Future[T]:
+        """Call `function` on the disk's background thread, where it delays no read or append."""
+
+    def limit_old_logs(self, spare_bytes: int, max_bytes: int, needed_index: int | None) -> None:
+        """Keep `spare_bytes` of the logs that checkpoints replace, until the next `load`.
+
+        Keep up to `max_bytes` as far as they have entries after `needed_index`.
+        """
+
+    async def read_entries(
+        self, previous_index: int, last_index: int, max_bytes: int
+    ) -> StoredEntries | None:
+        """Return some entries after `previous_index`; None if they are gone or unreadable.
+
+        All up to `last_index` must be committed and stored.
+        """
+
+    def list_files(self) -> list[StoredFile]:
+        """Return the files of the stored snapshot."""
 
     def list_damaged_files(self) -> list[StoredFile]:
         """Return those files of the stored snapshot in which any reader has found damage."""

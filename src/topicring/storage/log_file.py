@@ -10,6 +10,7 @@ import bisect
 import enum
 import errno
 import struct
+from array import array
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -88,8 +89,8 @@ class LogFile:
         self._synced_length = 0
         self._chunks_offset = self._chunks_end = 0
         # Of each append that has an entry which no later one has replaced.
-        self._first_indices: list[int] = []
-        self._offsets: list[int] = []
+        self._first_indices = array("q")
+        self._offsets = array("q")
 
     @classmethod
     def create(
@@ -178,6 +179,19 @@ class LogFile:
             return self.length
         return self._offsets[bisect.bisect_right(self._first_indices, index) - 1]
 
+    def read_entries(self, first_index: int, last_index: int) -> Iterator[Entry]:
+        """Yield the entries between both indices. No append may replace any of them."""
+        if first_index <= last_index:
+            for record in self._reread_records(self.find_offset(first_index), self.length):
+                if record.offset == self.find_offset(first_index):
+                    for entry in _APPEND_DECODER.decode(record.decompress())[1]:
+                        is_live = record.offset == self.find_offset(entry.index)
+                        if entry.index == first_index and is_live:
+                            yield entry
+                            if (first_index := first_index + 1) > last_index:
+                                return
+            raise ValueError(f"last_index must be at most {self.last_index}, got {last_index}")
+
     def read_chunks(self) -> Iterator[bytes]:
         for record in self._read_synced_records(self._chunks_offset, self._chunks_end):
             yield bytes(record.decompress())
@@ -211,8 +225,8 @@ class LogFile:
             if entries[0].index <= self.last_index:
                 kept_count = bisect.bisect_left(self._first_indices, entries[0].index)
                 del self._first_indices[kept_count:], self._offsets[kept_count:]
-            self._first_indices.append(entries[0].index)
             self._offsets.append(offset)
+            self._first_indices.append(entries[0].index)
             self.last_index = entries[-1].index
 
     def _write_synced_length(self, length: int) -> None:

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 from topicring.protocol.raft_state import Entry, HardState
 from topicring.runtime.files import TEMPORARY_SUFFIX, is_out_of_space
-from topicring.storage.disk import Converter, Snapshot, StoredReplica
+from topicring.storage.disk import Converter, Snapshot, StoredEntries, StoredReplica
 from topicring.storage.errors import CorruptDataError, DiskFailedError, DiskFullError
 from topicring.storage.file_store import DiskFile, DiskFileStore, read_verified_blocks
 from topicring.storage.file_system import (
@@ -27,6 +27,7 @@ from topicring.storage.file_system import (
 from topicring.storage.files import FileRef, StoredFile
 from topicring.storage.legacy.copies import is_legacy_copy, read_legacy_copy
 from topicring.storage.log_file import LogFile, LogHeader
+from topicring.storage.log_history import LogHistory, read_entries
 
 _REPLICA_PREFIX = "replica"
 _QUARANTINE_PREFIX = "quarantine"
@@ -44,6 +45,7 @@ class ReplicaStore:
         self._file_system = file_system
         self._file_store = file_store
         self._data_directory = file_store.data_directory
+        self.history = LogHistory()
         self._lock = threading.Lock()  # Held to write the log, and to replace it.
         self._directory = self._data_directory  # Of the open replica.
         self._log: LogFile | None = None
@@ -116,6 +118,8 @@ class ReplicaStore:
             )
         try:
             self._replace_log(old, snapshot, keep_later_entries)
+            self.history.logs = (*self.history.logs, old) if keep_later_entries else ()
+            self.history.drop_excess_logs(index)
         except (OSError, DiskFullError) as error:
             if self._log and (isinstance(error, DiskFullError) or is_out_of_space(error)):
                 self._read_log(lambda: deque(old.verify_records(), 0))  # See `_check_closed_log`.
@@ -141,6 +145,27 @@ class ReplicaStore:
                 remaining_bytes -= byte_count or 0
 
         self._read_log(continue_pass)
+
+    def read_entries(
+        self, previous_index: int, last_index: int, max_bytes: int
+    ) -> StoredEntries | None:
+        with contextlib.suppress(CorruptDataError):  # A scrub finds damage that matters.
+            logs = [*self.history.logs, self._get_log()]
+            return read_entries(logs, previous_index, last_index, max_bytes)
+        return None
+
+    def has_excess_logs(self) -> bool:
+        return (log := self._log) is not None and bool(
+            self.history.count_excess_logs(log.header.point.index)
+        )
+
+    def free_files(self) -> None:
+        if (log := self._log) is not None:
+            self.history.drop_excess_logs(log.header.point.index)
+        self._file_store.free_released_files()
+
+    def list_files(self) -> list[StoredFile]:
+        return list(self._files.values())
 
     def list_damaged_files(self) -> list[StoredFile]:
         return [file for file in self._files.values() if file.damage]
@@ -222,7 +247,7 @@ class ReplicaStore:
 
     def close(self) -> None:
         log, self._log, self._corruption = self._log, None, None
-        self._files, self._scrubs = {}, {}
+        self._files, self._scrubs, self.history.logs = {}, {}, ()
         with contextlib.suppress(OSError):  # It only lets the next start detect more damage.
             if log is not None:
                 log.finish()

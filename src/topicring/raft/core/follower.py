@@ -154,6 +154,25 @@ class Follower:
         if append.impairment is not None:
             self._release_lease(append.grant, now)
 
+    def get_committed_index(self) -> int:
+        """A restart lowers `commit_index`, but not `acknowledged_index`."""
+        log = self._local.log
+        return max(log.commit_index, min(self._local.acknowledged_index, log.last_index))
+
+    def append_committed_entries(
+        self, previous_index: int, previous_term: int, entries: tuple[Entry, ...]
+    ) -> bool:
+        """Add entries from this leader's disk. Return False unless they continue the log."""
+        log = self._local.log
+        if previous_index != self.get_committed_index() or (
+            log.get_term(previous_index) != previous_term
+        ):
+            return False
+        self._append_entries(entries)
+        self._match_index = max(self._match_index, entries[-1].index)
+        log.commit_index = entries[-1].index
+        return True
+
     def handle_snapshot(self, now: float) -> None:
         self._match_index = self._local.log.commit_index
         self.needs_snapshot = False
@@ -243,8 +262,7 @@ class Follower:
     def _check_committed_entries(self, append: Append) -> None:
         """A voter that resumed from a memory snapshot may have elected a leader without them."""
         log, positions = self._local.log, [(entry.term, entry.index) for entry in append.entries]
-        # A restart lowers `commit_index`, but not `acknowledged_index`.
-        committed_index = max(log.commit_index, min(self._local.acknowledged_index, log.last_index))
+        committed_index = self.get_committed_index()
         for term, index in [(append.previous_term, append.previous_index), *positions]:
             if log.base_index <= index <= committed_index and log.get_term(index) != term:
                 raise StateRollbackError((log.get_term(index), index))

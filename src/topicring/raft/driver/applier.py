@@ -10,8 +10,8 @@ from topicring.protocol.raft_state import SnapshotPoint
 from topicring.protocol.state_size import StateSize
 from topicring.raft.core.leader import Leader
 from topicring.raft.core.log import EntryLog
-from topicring.raft.driver.machine import StateMachine
-from topicring.storage.disk import Snapshot
+from topicring.raft.driver.machine import StateCapture, StateMachine
+from topicring.storage.disk import Disk, Snapshot
 from topicring.transport.calls import fail_future
 
 # The work to apply an entry, in bytes: its command, and this much for being an entry at all.
@@ -37,6 +37,15 @@ class _Proposal:
             self.future.set_result(self.result)
 
 
+@dataclass(frozen=True)
+class CapturedState:
+    point: SnapshotPoint
+    capture: StateCapture
+
+    async def persist(self, disk: Disk) -> Snapshot:
+        return Snapshot(self.point, *await disk.write_files(self.capture.persist))
+
+
 class Applier:
     def __init__(self, machine: StateMachine[Any], log: EntryLog, point: SnapshotPoint) -> None:
         self.machine = machine
@@ -44,7 +53,6 @@ class Applier:
         self.applied_index = self._tracked_index = point.index
         self.configuration = point.configuration
         self.replay_cost = 0  # Of the entries applied since the last snapshot on disk.
-        self.stored_ratio = 1.0  # The bytes on disk for each byte of the state, as last measured.
         self._unapplied: deque[_Proposal] = deque()
         self._awaiting_durability: deque[_Proposal] = deque()
 
@@ -95,14 +103,8 @@ class Applier:
                 message = f"leadership ended before entry {proposal.index} was acknowledged"
                 fail_future(proposal.future, OutcomeUnknownError(message))
 
-    def estimate_size(self) -> StateSize:
-        size = self.machine.estimate_size()
-        return StateSize(
-            size.byte_count, size.memory_bytes, round(self.stored_ratio * size.byte_count)
-        )
-
-    def capture_snapshot(self) -> Snapshot:
-        return Snapshot(self._log.get_point(self.applied_index), self.machine.capture_snapshot())
+    def capture_state(self) -> CapturedState:
+        return CapturedState(self._log.get_point(self.applied_index), self.machine.capture_state())
 
     def install_state(self, point: SnapshotPoint, state: object) -> None:
         self.machine.install_state(state)

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import functools
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 from msgspec.structs import replace
@@ -104,10 +104,12 @@ class Driver:
         self._poller = VoterPoller(runtime, self._local, self._messenger)
         self._applier = Applier(machine, self._log, stored.snapshot.point)
         self._writer = LogWriter(disk, stored, self._node, self._finish_write, self._handle_failure)
-        self.snapshot_source = SnapshotSource(runtime, self._node, self._applier)
+        self.snapshot_source = SnapshotSource(runtime, disk, self._node, self._applier)
         self._snapshots = SnapshotManager(
-            runtime, disk, self._node, self._forks, self._applier, self._writer, self._messenger
+            runtime, disk, self._node, self._forks, self._applier, self._writer, self._messenger, lambda: self._check_id(runtime.get_time())
         )
+        self.entry_source = self._snapshots.entry_source
+        self.repair_warning = self._snapshots.repair_warning
         self.hang_warning = self._writer.hang_warning
         self.rewrite_warning = self._writer.rewrite_warning
         self.download_warning = self._snapshots.downloader.warning
@@ -209,15 +211,22 @@ class Driver:
         local = self._local
         await self._read_progress.wait_until(lambda: self._runtime.get_time() < local.lease.expiry)
 
-    def capture_replica(self) -> StoredReplica:
-        """Return the applied state and all later entries, cheaply."""
+    def capture_replica(self) -> Callable[[Disk], Awaitable[StoredReplica]]:
+        """Capture the applied state and all later entries, cheaply. The result persists them."""
+        identity, hard_state = self.identity, replace(self._local.hard_state, vote=None)
         indices = range(self._applier.applied_index + 1, self._log.last_index + 1)
-        return StoredReplica(
-            self.identity,
-            replace(self._local.hard_state, vote=None),
-            self._applier.capture_snapshot(),
-            list(map(self._log.get_entry, indices)),
-        )
+        captured, entries = self._applier.capture_state(), list(map(self._log.get_entry, indices))
+
+        async def persist_replica(disk: Disk) -> StoredReplica:
+            return StoredReplica(identity, hard_state, await captured.persist(disk), entries)
+
+        return persist_replica
+
+    async def request_checkpoint(self) -> None:
+        """Return once a checkpoint of the state from now on is stored, or lacks the space."""
+        number = self._snapshots.request_checkpoint()
+        self._schedule_flush()
+        await self._snapshots.wait_for_checkpoint(number)
 
     def handle_poll(self) -> tuple[int, int, float | None]:
         now = self._runtime.get_time()
@@ -402,6 +411,7 @@ class Driver:
         except Exception as error:
             self._handle_failure(error)
         self._snapshot_job = None
+        self._track_new_entries()
         self.control_changed.notify_satisfied()
         self._flush_effects()
 

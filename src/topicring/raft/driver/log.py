@@ -63,11 +63,8 @@ class ReplicatedLog(Driver):
     def cannot_hold_copy(self) -> bool:
         """Whether a required snapshot does not fit. `control_changed` signals a change."""
         needs_snapshot = self._node.follower.needs_snapshot or not self._log.last_index
+        needs_snapshot |= self.repair_warning.message is not None
         return self._snapshots.downloader.lacks_capacity and needs_snapshot
-
-    @property
-    def stored_ratio(self) -> float:
-        return self._applier.stored_ratio
 
     def set_write_barrier(self, barrier: WriteBarrier) -> None:
         self._writer.barrier = barrier

@@ -5,12 +5,23 @@ from typing import Protocol, TypeVar
 
 from topicring.protocol.raft_state import Entry
 from topicring.protocol.state_size import StateSize
+from topicring.storage.files import Content, FileStore, StoredFile
 
 State = TypeVar("State")
 
 MEMORY_MARGIN_BYTES = 32 << 20  # For links, requests and the log.
 # A copy needs only this share of the margins that a write needs, so a full range can be copied.
 COPY_MARGIN_SHARE = 0.25
+
+
+class StateCapture(Protocol):
+    """Any thread may call its methods, any number of times. They block."""
+
+    def persist(self, store: FileStore) -> Content:
+        """Write the files that do not exist yet, and return the state as a checkpoint."""
+
+    def export_chunks(self) -> Iterator[bytes]:
+        """Yield the state without files, as protocol version 5 transfers it."""
 
 
 class StateMachine(Protocol[State]):
@@ -30,14 +41,17 @@ class StateMachine(Protocol[State]):
     def estimate_size(self) -> StateSize:
         """Return the size of the applied state, cheaply."""
 
-    def capture_snapshot(self) -> Iterator[bytes]:
-        """Capture the applied state now, cheaply. Any thread may consume the iterator later."""
+    def list_files(self) -> Iterable[StoredFile]:
+        """Return the files that the applied state uses now, cheaply."""
 
-    def encode_state(self, state: State) -> Iterator[bytes]:
-        """Like `capture_snapshot`, for a state that is not installed yet."""
+    def capture_state(self, state: State | None = None) -> StateCapture:
+        """Capture `state`, or else the applied state, cheaply."""
 
-    def decode_snapshot(self, chunks: Iterable[bytes]) -> State:
-        """Build a state, in a worker thread. No chunks give the state of a new learner."""
+    def open_state(self, content: Content, store: FileStore) -> State:
+        """Build a state from either result of a `StateCapture`, in a worker thread.
+
+        No chunks give the state of a new learner. Raises `CorruptDataError`.
+        """
 
     def install_state(self, state: State) -> None:
         """Replace the applied state, and forget all tracked entries."""

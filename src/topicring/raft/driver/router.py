@@ -22,6 +22,8 @@ from topicring.protocol.raft_methods import (
     TransferPartRequest,
     VoterReport,
 )
+from topicring.raft.driver.catch_up import EntrySource
+from topicring.raft.driver.file_methods import FETCH_ENTRIES, FETCH_FILE_PART, LIST_FILES, EntryBatch, EntryRequest, FilePartRequest
 from topicring.raft.driver.transfer import SnapshotSource
 from topicring.storage.disk import Identity
 from topicring.transport.endpoint import Endpoint
@@ -29,7 +31,7 @@ from topicring.transport.endpoint import Endpoint
 
 class LogReceiver(Protocol):
     snapshot_source: SnapshotSource
-
+    entry_source: EntrySource
     identity: Identity
 
     def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None: ...
@@ -49,7 +51,10 @@ class LogRouter:
         endpoint.register(SEND_MESSAGE, self._route_envelope)
         endpoint.register(SEND_BULK_MESSAGE, self._route_envelope)
         endpoint.register(CHOOSE_SOURCE, self._route_source_request)
-        endpoint.register(FETCH_TRANSFER_PART, self._route_part_request)
+        endpoint.register(FETCH_TRANSFER_PART, lambda request, sender: self._get_source(request, sender).serve_part(request))
+        endpoint.register(LIST_FILES, lambda request, sender: self._get_source(request, sender).list_files(request))
+        endpoint.register(FETCH_FILE_PART, lambda request, sender: self._get_source(request, sender).serve_files(request))
+        endpoint.register(FETCH_ENTRIES, self._route_entry_request)
         endpoint.register(END_TRANSFER, self._route_end_of_transfer)
         endpoint.register(POLL_VOTER, lambda ids, _: self._get_receiver(*ids).handle_poll())
         endpoint.register(
@@ -72,12 +77,16 @@ class LogRouter:
         else:
             self.handle_unrouted(envelope, sender.peer)
 
-    def _route_part_request(
-        self, request: TransferPartRequest, sender: Sender
-    ) -> Awaitable[TransferPart]:
+    def _get_source(
+        self, request: TransferPartRequest | FilePartRequest, sender: Sender
+    ) -> SnapshotSource:
+        source = self._get_receiver(request.group_id, request.receiver_id).snapshot_source
+        source.check_receiver(sender.peer)
+        return source
+
+    def _route_entry_request(self, request: EntryRequest, _: Sender) -> Awaitable[EntryBatch | None]:
         receiver = self._get_receiver(request.group_id, request.receiver_id)
-        receiver.snapshot_source.check_receiver(sender.peer)
-        return receiver.snapshot_source.serve_part(request)
+        return receiver.entry_source.serve_entries(request)
 
     def _route_source_request(self, request: SourceRequest, _: Sender) -> SourceReply:
         receiver = self._get_receiver(request.group_id, request.receiver_id)

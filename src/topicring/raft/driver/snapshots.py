@@ -1,32 +1,41 @@
-"""Replaces the snapshot on disk: by a checkpoint of the applied state, or by another member's."""
+"""The jobs that change or check the snapshot on disk: checkpoints, copies, scrubs and repairs."""
 
 import asyncio
 import logging
 import math
-import random
+from collections.abc import Callable
 
+from topicring.model.ring import MemberId
+from topicring.protocol.raft_state import SnapshotPoint
 from topicring.raft.core.forks import ForkGuard
 from topicring.raft.core.node import Node
-from topicring.raft.driver.applier import Applier
+from topicring.raft.driver.applier import Applier, CapturedState
+from topicring.raft.driver.catch_up import EntryPuller, EntrySource
+from topicring.raft.driver.checkpoints import CheckpointSchedule
 from topicring.raft.driver.download import SnapshotDownloader
 from topicring.raft.driver.messenger import Messenger
 from topicring.raft.driver.writer import LogWriter
+from topicring.runtime.diagnostics import ActiveWarning
 from topicring.runtime.environment import Runtime
+from topicring.runtime.tasks import Signal
 from topicring.storage.disk import Disk, DiskSpace, Snapshot
-from topicring.storage.errors import CorruptDataError
+from topicring.storage.errors import CorruptDataError, DiskFullError
+from topicring.storage.files import Content
 
 logger = logging.getLogger(__name__)
 
-MIN_CHECKPOINT_COST = 8 << 20
-# All members apply the same log, so each one scales its thresholds by a random factor. Otherwise
-# they would checkpoint together, and every commit would wait for a busy disk.
-_THRESHOLD_FACTORS = (0.5, 1.5)
-_SIZE_CHECK_PERIOD = 10.0
 _LEADER_CHECK_PERIOD = 0.1
-_MIN_VERIFICATION_PERIOD = 60.0
-_VERIFIED_BYTES_PER_SECOND = 128 << 10
-# With its reserve in use, a member writes a checkpoint that frees this share of the margin.
-_MIN_FREED_MARGIN_SHARE = 1 / 32
+_SCRUB_PERIOD = 60.0
+# A scrub reads the larger of this and the share that completes a pass in 6 hours.
+_MIN_SCRUB_BYTES = 8 << 20
+_SCRUB_SHARE = _SCRUB_PERIOD / (6 * 3600)
+_DAMAGE_CHECK_PERIOD = 1.0
+_REPAIR_RETRY_DELAY = 10.0
+_REPAIR_APPLY_TIMEOUT = 10.0
+
+
+class ReloadRequiredError(Exception):
+    """The disk has an intact state in place of the damaged one in memory."""
 
 
 class SnapshotManager:
@@ -41,8 +50,13 @@ class SnapshotManager:
         applier: Applier,
         writer: LogWriter,
         messenger: Messenger,
+        can_act: Callable[[], bool],
     ) -> None:
         self.downloader = SnapshotDownloader(runtime, disk, node.local, messenger)
+        self.entry_source = EntrySource(disk, node, applier)
+        self.repair_warning = ActiveWarning(logger)
+        self._puller = EntryPuller(runtime, node, applier, messenger, can_act)
+        self._schedule = CheckpointSchedule(node.local.peer.name, disk, applier)
         self._runtime = runtime
         self._disk = disk
         self._node = node
@@ -50,140 +64,184 @@ class SnapshotManager:
         self._applier = applier
         self._writer = writer
         self._messenger = messenger
-        self._next_size_check = -math.inf
-        self._max_obsolete_bytes = math.inf
-        self._verified_at = runtime.get_time()
-        self._verification_period = _MIN_VERIFICATION_PERIOD
-        self._reset_thresholds(0)
+        self._space = DiskSpace(0, 0)
+        self._scrubbed_at = runtime.get_time()
+        self._next_damage_check = -math.inf
+        self._has_damage = False
+        self._started_count = self._finished_count = self._requested_count = 0  # Of checkpoints.
+        self._checkpoint_finished = Signal()
 
     async def restore_state(self, snapshot: Snapshot) -> None:
-        """Install the snapshot that was loaded from the disk."""
-        self._install_state(snapshot, await self._decode_state(snapshot))
+        """Install the snapshot that was loaded from the disk. Raises `CorruptDataError`."""
+        self._install_state(snapshot.point, await self._open_state(snapshot))
 
     def record_space(self, space: DiskSpace, is_job_running: bool) -> bool:
-        """Return whether the reserve is in use, so that a checkpoint may be due."""
-        byte_count = self._applier.machine.estimate_size().byte_count
-        self._applier.stored_ratio = min(1.0, (1 + space.replica_bytes) / (1 + byte_count))
-        period = space.replica_bytes / _VERIFIED_BYTES_PER_SECOND
-        self._verification_period = max(period, _MIN_VERIFICATION_PERIOD)
+        """Return whether a job may be due."""
+        self._space = space
+        self.entry_source.limit_old_logs(space)
         # A job's own files must not call for the next checkpoint.
-        is_low = not is_job_running and space.free_bytes < byte_count + space.margin_bytes
-        if is_low or self._max_obsolete_bytes < math.inf:
-            self._next_size_check = -math.inf
-        self._max_obsolete_bytes = (
-            _MIN_FREED_MARGIN_SHARE * space.margin_bytes if is_low else math.inf
-        )
-        return is_low
+        is_low = self._schedule.record_space(None if is_job_running else space)
+        return is_low or bool(self._disk.list_damaged_files())
+
+    def request_checkpoint(self) -> int:
+        """Return the number to pass to `wait_for_checkpoint`."""
+        self._requested_count = self._started_count + 1
+        return self._requested_count
+
+    async def wait_for_checkpoint(self, number: int) -> None:
+        await self._checkpoint_finished.wait_until(lambda: self._finished_count >= number)
 
     def has_job(self, now: float) -> bool:
-        if now >= self._next_size_check:
-            self._check_size(now)
+        if now >= self._next_damage_check:
+            self._next_damage_check = now + _DAMAGE_CHECK_PERIOD
+            self._has_damage = bool(self._disk.list_damaged_files())
         return (
-            self._needs_download()
-            or self._applier.replay_cost > self._max_replay_cost
-            or self._needs_verification(now)
+            self._needs_checkpoint(now)
+            or self._needs_download()
+            or self._has_damage
+            or self._needs_scrub(now)
         )
 
     async def run_job(self) -> None:
+        now = self._runtime.get_time()
         try:
-            if self._needs_verification(self._runtime.get_time()):
-                await self._verify_replica()
-            elif self._needs_download():
-                await self._fetch_state()
-            else:
+            if self._needs_scrub(now):
+                await self._scrub_replica()
+            elif self._needs_checkpoint(now):
                 await self._save_checkpoint()
+            elif self._needs_download():
+                if await self._puller.pull_entries():
+                    self.downloader.drop_files()
+                else:
+                    await self._copy_state()
+            elif self._has_damage:
+                await self._repair_files()
         except CorruptDataError as error:
-            logger.error("rewriting the stored replica, which is corrupt: %s", error)
-            await self._writer.rewrite_replica(self._applier.capture_snapshot)
-            self._verified_at = self._runtime.get_time()
+            logger.error("rewriting the stored log, which is corrupt: %s", error)
+            await self._writer.rewrite_replica(self._persist_applied_state)
+            self._scrubbed_at = self._runtime.get_time()
 
-    def _needs_verification(self, now: float) -> bool:
-        deadline = self._verified_at + self._factor * self._verification_period
+    def _needs_scrub(self, now: float) -> bool:
+        deadline = self._scrubbed_at + self._schedule.factor * _SCRUB_PERIOD
         return now >= deadline or self._writer.corruption is not None
 
-    async def _verify_replica(self) -> None:
-        """A running member reads only its memory, and its writes meet few of the stored pages."""
-        if self._writer.corruption:
-            raise self._writer.corruption
-        await self._disk.verify_replica()
-        self._verified_at = self._runtime.get_time()
+    def _needs_checkpoint(self, now: float) -> bool:
+        return self._schedule.is_due(now) or self._requested_count > self._started_count
 
     def _needs_download(self) -> bool:
         return self._node.follower.needs_snapshot and self._node.local.leader_id is not None
 
-    def _reset_thresholds(self, snapshot_bytes: int) -> None:
-        self._snapshot_bytes = snapshot_bytes
-        # A restart keeps the factor. With a new one, many members would checkpoint as they start.
-        seed = f"{self._node.local.peer.name} {self._applier.applied_index}"
-        self._factor = random.Random(seed).uniform(*_THRESHOLD_FACTORS)
-        self._max_replay_cost = self._compute_max_replay_cost(snapshot_bytes)
-
-    def _check_size(self, now: float) -> None:
-        self._next_size_check = now + _SIZE_CHECK_PERIOD * self._factor
-        state_bytes = self._applier.machine.estimate_size().byte_count
-        self._max_replay_cost = self._compute_max_replay_cost(state_bytes)
-
-    def _compute_max_replay_cost(self, state_bytes: int) -> float:
-        """Proportional to the state, so the bytes written per byte logged stay bounded.
-
-        The second term gives space back after deletions, which log far less than they free.
-        """
-        snapshot_bytes, factor = self._snapshot_bytes, self._factor
-        obsolete_bytes = (0.5 + factor) * state_bytes + factor * MIN_CHECKPOINT_COST
-        max_stored_bytes = state_bytes + min(obsolete_bytes, self._max_obsolete_bytes)
-        return min(
-            factor * max(snapshot_bytes, MIN_CHECKPOINT_COST), max_stored_bytes - snapshot_bytes
-        )
+    async def _scrub_replica(self) -> None:
+        """Queries read few of the stored blocks, and only a restart reads the log."""
+        if self._writer.corruption:
+            raise self._writer.corruption
+        max_bytes = max(_MIN_SCRUB_BYTES, int(_SCRUB_SHARE * self._space.replica_bytes))
+        await self._disk.verify_replica(max_bytes)
+        self._scrubbed_at = self._runtime.get_time()
 
     async def _save_checkpoint(self) -> None:
-        space = await self._disk.measure_space()
-        byte_count = self._applier.machine.estimate_size().byte_count
-        if space.free_bytes < byte_count + space.margin_bytes // 4:
-            # The log alone is enough, and a checkpoint that filled the disk would fail its writes.
-            self._max_replay_cost = math.inf  # Until the next `_check_size`.
-            return
-        self._applier.replay_cost = 0
-        self._reset_thresholds(byte_count)
-        await self._writer.save_checkpoint(self._applier.capture_snapshot())
+        self._started_count += 1
+        captured, replay_cost = self._applier.capture_state(), self._applier.replay_cost
+        self._schedule.begin_checkpoint()
+        self.entry_source.limit_old_logs(self._space)
+        try:
+            await self._writer.save_checkpoint(await captured.persist(self._disk))
+            self._applier.replay_cost -= replay_cost
+        except DiskFullError as error:  # The log alone is enough.
+            logger.info("postponing a checkpoint: %s", error)
+            self._schedule.postpone(self._runtime.get_time())
+        finally:
+            self._finished_count += 1
+        del captured
+        await self._disk.free_files()
+        self._checkpoint_finished.notify_satisfied()
 
-    async def _fetch_state(self) -> None:
-        local = self._node.local
+    async def _persist_applied_state(self) -> Snapshot:
+        """Return a snapshot whose later entries are still in memory."""
+        while True:
+            snapshot = await self._applier.capture_state().persist(self._disk)
+            if snapshot.point.index >= self._node.local.log.base_index:
+                return snapshot
+
+    async def _copy_state(self) -> None:
+        local, machine = self._node.local, self._applier.machine
         leadership = local.term, local.leader_id
-        memory_bytes = self._applier.machine.estimate_size().memory_bytes
+        memory_bytes = machine.estimate_size().memory_bytes
         if (snapshot := await self.downloader.download_snapshot(memory_bytes)) is None:
             return
         try:
-            state = await self._decode_state(snapshot)
-        except CorruptDataError as error:
+            state, point = await self._open_state(snapshot), snapshot.point
+            del snapshot  # A received stream is deleted before the last files are written.
+            snapshot = await CapturedState(point, machine.capture_state(state)).persist(self._disk)
+        except (CorruptDataError, DiskFullError) as error:
+            self.downloader.drop_files()
             await self.downloader.handle_failure(error)
             return
-        snapshot = Snapshot(snapshot.point, ())
-        await self._disk.free_files()
         if barrier := self._writer.barrier(state):
             await barrier
-        while local.leader_id is None:
-            if self._writer.corruption:  # The election may need a vote that cannot be stored.
-                await self.downloader.finish_install()
-                return
-            await asyncio.sleep(_LEADER_CHECK_PERIOD)
-        # A recovery election may have started a history without the snapshot's entries.
-        is_current = leadership == (local.term, local.leader_id) or self._forks.has_recoveries(
-            local.leader_id, snapshot.point.configuration
-        )
-        if is_current and self._node.begin_install(snapshot.point, local.term):
-            # The received stream is deleted, so this needs no more room than a checkpoint.
-            point, machine = snapshot.point, self._applier.machine
-            await self._writer.replace_log(lambda: Snapshot(point, machine.encode_state(state)))
-            self._node.finish_install(snapshot.point, self._runtime.get_time())
-            self._install_state(snapshot, state)
+        if await self._confirm_history(point, leadership) and self._node.begin_install(
+            point, local.term
+        ):
+            await self._writer.replace_log(snapshot)
+            self._node.finish_install(point, self._runtime.get_time())
+            self._install_state(point, state)
             self._messenger.refresh_members()
-            logger.info("installed a snapshot at index %d", snapshot.point.index)
+            logger.info("installed a snapshot at index %d", point.index)
         await self.downloader.finish_install()
 
-    async def _decode_state(self, snapshot: Snapshot) -> object:
-        machine = self._applier.machine
-        return await self._runtime.run_in_worker(lambda: machine.decode_snapshot(snapshot.chunks))
+    async def _repair_files(self) -> None:
+        """The damaged files stay until their replacements are stored."""
+        for file in self._disk.list_damaged_files():
+            logger.error("repairing the stored file %s: %s", file.ref.name, file.damage)
+            await self._disk.repair_file(file, None)
+            if file.damage and (replacement := await self.downloader.fetch_file(file.ref)):
+                await self._disk.repair_file(file, replacement)
+        if self._disk.list_damaged_files():
+            await self._replace_checkpoint()
+            self.repair_warning.set(
+                "a stored file is damaged, and no other member has supplied a copy yet; keep the "
+                "peer running, and check the other members and the space under --data-dir"
+            )
+            self._next_damage_check = self._runtime.get_time() + _REPAIR_RETRY_DELAY
+        else:
+            self.repair_warning.clear()
+        self._has_damage = False
 
-    def _install_state(self, snapshot: Snapshot, state: object) -> None:
-        self._applier.install_state(snapshot.point, state)
-        self._reset_thresholds(self._applier.machine.estimate_size().byte_count)
+    async def _replace_checkpoint(self) -> None:
+        """Store another member's state as a checkpoint of this log, and raise to have it loaded."""
+        local, applier = self._node.local, self._applier
+        leadership = local.term, local.leader_id
+        if (snapshot := await self.downloader.download_repair(applier.applied_index)) is None:
+            return
+        deadline = self._runtime.get_time() + _REPAIR_APPLY_TIMEOUT
+        while applier.applied_index < snapshot.point.index:
+            if self._runtime.get_time() > deadline:
+                return
+            await asyncio.sleep(_LEADER_CHECK_PERIOD)
+        if await self._confirm_history(snapshot.point, leadership):
+            await self._writer.save_checkpoint(snapshot)
+            raise ReloadRequiredError
+
+    async def _confirm_history(
+        self, point: SnapshotPoint, leadership: tuple[int, MemberId | None]
+    ) -> bool:
+        """A recovery election since `leadership` may have started a history without `point`."""
+        local = self._node.local
+        while local.leader_id is None:
+            if self._writer.corruption:  # The election may need a vote that cannot be stored.
+                return False
+            await asyncio.sleep(_LEADER_CHECK_PERIOD)
+        return leadership == (local.term, local.leader_id) or self._forks.has_recoveries(
+            local.leader_id, point.configuration
+        )
+
+    async def _open_state(self, snapshot: Snapshot) -> object:
+        machine, content = self._applier.machine, Content(snapshot.chunks, snapshot.files)
+        return await self._runtime.run_in_worker(
+            lambda: machine.open_state(content, self._disk.files)
+        )
+
+    def _install_state(self, point: SnapshotPoint, state: object) -> None:
+        self._applier.install_state(point, state)
+        self._schedule.begin_checkpoint()
+        self.repair_warning.clear()

@@ -11,18 +11,20 @@ from topicring.model.ring import Member, generate_id
 from topicring.protocol.raft_state import Configuration, HardState, IdOrigin, SnapshotPoint
 from topicring.raft.core.modes import set_best_mode
 from topicring.raft.driver import watermark
+from topicring.raft.driver.applier import CapturedState
+from topicring.raft.driver.machine import StateCapture
 from topicring.raft.driver.watermark import Watermark
-from topicring.storage.disk import Disk, Identity, Snapshot, StoredReplica
+from topicring.storage.disk import Converter, Disk, Identity, Snapshot, StoredReplica
 from topicring.storage.errors import CorruptDataError
 
 logger = logging.getLogger(__name__)
 
 
-async def load_replica(disk: Disk, rng: random.Random) -> StoredReplica | None:
+async def load_replica(disk: Disk, rng: random.Random, convert: Converter | None = None) -> StoredReplica | None:
     """Return the stored replica under the id that it may use; None if it is absent or corrupt."""
     is_upgrade, disk.is_from_release_0_3 = disk.is_from_release_0_3, False
     try:
-        stored = await disk.load()
+        stored = await disk.load(convert)
     except CorruptDataError as error:
         logger.error("quarantining the stored replica, which is corrupt: %s", error)
         await disk.quarantine()
@@ -83,11 +85,11 @@ async def create_founder(
 
 
 async def replace_with_founder(
-    disk: Disk, identity: Identity, founder: Member, chunks: Iterable[bytes], rng: random.Random
+    disk: Disk, identity: Identity, founder: Member, state: StateCapture, rng: random.Random
 ) -> StoredReplica | None:
     """Replace the stored replica by a group of one. After a crash, one of the two is usable."""
     point = SnapshotPoint(1, 1, set_best_mode(Configuration(1, (founder,))))
-    await _create_replica(disk, identity, Snapshot(point, chunks))
+    await _create_replica(disk, identity, await CapturedState(point, state).persist(disk))
     return await load_replica(disk, rng)
 
 

@@ -1,21 +1,21 @@
-"""Snapshot transfer: a member pulls a fresh capture of another's state, as a stream of bytes.
+"""The source of a transfer: a member pulls a fresh capture of another's state.
 
 The leader chooses the source. Any member's applied state is committed, so every later leader has it
 in its log, and a transfer outlives an election, unless that is a recovery election.
 
-A part is sized to take a fraction of a second on the receiver's link. The source keeps it until
-the next one is requested, so a transfer resumes after a broken connection, and ends only when no
-part has arrived for a while.
+Between members of protocol version 6, it pulls the files that it lacks. Otherwise it pulls one
+stream of chunks, whose last part the source keeps until the next one is requested.
 """
 
 import asyncio
+import contextlib
 import math
 import threading
 from collections.abc import AsyncIterator, Iterable, Iterator
 
 import msgspec
 
-from topicring.model.errors import OverloadedError, UnavailableError
+from topicring.model.errors import InvalidRequestError, OverloadedError, UnavailableError
 from topicring.model.ring import VOTER_COUNT, Member, MemberId, PeerInfo
 from topicring.protocol.method import CallError
 from topicring.protocol.raft_methods import (
@@ -28,28 +28,21 @@ from topicring.protocol.raft_methods import (
 from topicring.raft.core.errors import NotLeaderError
 from topicring.raft.core.leader import Leader
 from topicring.raft.core.node import Node
-from topicring.raft.driver.applier import Applier
+from topicring.raft.driver.applier import Applier, CapturedState
+from topicring.raft.driver.file_methods import CHUNKS_LABEL, FileListing, FilePartRequest
+from topicring.raft.driver.parts import MAX_FIRST_STALL_TIMEOUT, MAX_PART_BYTES, compute_stall_timeout
+from topicring.model.versions import PROTOCOL_VERSION_6
+from topicring.storage.errors import CorruptDataError, DiskFailedError, DiskFullError
+from topicring.storage.files import FileRef, FileStore, MemoryFileStore, StoredFile, write_file
 from topicring.runtime.environment import Runtime
 from topicring.storage.chunk_stream import encode_chunks
-from topicring.storage.disk import Snapshot
+from topicring.storage.disk import Disk
 from topicring.transport.endpoint import Endpoint
 
 MAX_TRANSFERS = 8
-MIN_PART_BYTES = 32 << 10
-MAX_PART_BYTES = 4 << 20
-_PART_DURATION = 0.5
-# Sending a part holds the source's event loop. So one exceeds this size only as far as the round
-# trip requires for this rate.
-_SMALL_PART_BYTES = 512 << 10
-_TARGET_BYTES_PER_SECOND = 50 << 20
-_MAX_PART_GROWTH = 8
-_RECONNECT_DELAY = 0.2
-# A transfer waits for its next part for as long as it has run, within these bounds.
-MIN_STALL_TIMEOUT = 2.0
-MAX_FIRST_STALL_TIMEOUT = 20.0  # After failed transfers, the minimum rises to this.
-_MAX_STALL_TIMEOUT = 120.0
-
-_MAX_BYTES_PER_SECOND = 200 << 20  # Over all transfers of one source, before compression.
+# Over all transfers of one source. A stream counts before compression.
+_MAX_STREAM_BYTES_PER_SECOND = 200 << 20
+_MAX_FILE_BYTES_PER_SECOND = 600 << 20
 # A group that answers queries spaces its transfers to this mean rate, which costs the receivers
 # about half a core. See journal/returning-peers.md.
 _PACED_BYTES_PER_SECOND = 16 << 20
@@ -63,19 +56,14 @@ def format_transfer_label(transfer_id: int) -> str:
     return f"transfer {transfer_id}"
 
 
-def _compute_stall_timeout(elapsed: float, min_timeout: float) -> float:
-    return min(max(elapsed, min_timeout), _MAX_STALL_TIMEOUT)
-
-
 class _Transfer:
-    def __init__(self, transfer_id: int, snapshot: Snapshot, now: float) -> None:
+    def __init__(self, transfer_id: int, captured: CapturedState, now: float) -> None:
         self.id = transfer_id
         self.started_at = now
         self.expiry = math.inf
-        self._point = snapshot.point
-        self._records = encode_chunks(
-            format_transfer_label(transfer_id), self._count_chunks(snapshot.chunks)
-        )
+        self.captured = captured
+        self.files: dict[FileRef, StoredFile] = {}
+        self._records: Iterator[bytes] | None = None
         self._chunk_bytes = 0
         self._is_exhausted = False
         self._has_failed = False
@@ -90,6 +78,9 @@ class _Transfer:
                 raise UnavailableError(f"the snapshot of transfer {self.id:x} could not be read")
             if not self._offset <= offset <= self._offset + len(self._buffer):
                 raise UnavailableError(f"offset {offset} is not next in transfer {self.id:x}")
+            if self._records is None:
+                chunks = self._count_chunks(self.captured.capture.export_chunks())
+                self._records = encode_chunks(format_transfer_label(self.id), chunks)
             del self._buffer[: offset - self._offset]
             self._offset, self._chunk_bytes = offset, 0
             while len(self._buffer) < max_bytes and self._chunk_bytes < MAX_PART_BYTES:
@@ -103,9 +94,16 @@ class _Transfer:
                     self._is_exhausted = True
                     break
             is_last = self._is_exhausted and len(self._buffer) <= max_bytes
-            return TransferPart(
-                self._point, bytes(self._buffer[:max_bytes]), is_last
-            ), self._chunk_bytes
+            part = TransferPart(self.captured.point, bytes(self._buffer[:max_bytes]), is_last)
+            return part, self._chunk_bytes
+
+    def list_files(self, store: FileStore) -> FileListing:
+        chunks, files = self.captured.capture.persist(store)
+        if damaged := next((file for file in files if file.damage), None):
+            raise UnavailableError(f"the file {damaged.ref.name} of this member is damaged")
+        chunk_file = write_file(MemoryFileStore(), encode_chunks(CHUNKS_LABEL, chunks))
+        self.files |= {file.ref: file for file in (chunk_file, *files)}
+        return FileListing(self.captured.point, chunk_file.ref, tuple(file.ref for file in files))
 
     def _count_chunks(self, chunks: Iterable[bytes]) -> Iterator[bytes]:
         for chunk in chunks:
@@ -114,7 +112,8 @@ class _Transfer:
 
 
 class SnapshotSource:
-    def __init__(self, runtime: Runtime, node: Node, applier: Applier) -> None:
+    def __init__(self, runtime: Runtime, disk: Disk, node: Node, applier: Applier) -> None:
+        self._disk = disk
         self._node = node
         self._local = node.local
         self._runtime = runtime
@@ -122,6 +121,7 @@ class SnapshotSource:
         self._transfers: dict[MemberId, _Transfer] = {}
         self._throttled_until = -math.inf
         self._next_paced_start = -math.inf
+        self._paced_id: MemberId | None = None  # It may resume until `_next_paced_start`.
 
     def check_receiver(self, peer: PeerInfo) -> None:
         if not self._local.log.configuration.admits_version(peer):
@@ -132,7 +132,9 @@ class SnapshotSource:
         local, leader, now = self._local, self._node.leader, self._runtime.get_time()
         if leader is None:
             raise NotLeaderError(f"this member does not lead term {local.term}")
-        size = self._applier.estimate_size()
+        size = self._applier.machine.estimate_size()
+        if local.log.configuration.version < PROTOCOL_VERSION_6:
+            size = size.adapt_to_release_0_5()
         if not size.fits_in(request.free_memory_bytes, request.free_disk_bytes):
             return SourceReply(None, local.term, 0, size)
         followers = [
@@ -142,9 +144,12 @@ class SnapshotSource:
             and leader.health.get_impairment(follower, now) is None
         ]
         read_rates = [follower.read_rate for follower in followers]
-        if now < self._next_paced_start and self._needs_pacing(leader, read_rates):
+        is_paced = now < self._next_paced_start and request.sender_id != self._paced_id
+        if is_paced and self._needs_pacing(leader, read_rates):
             raise OverloadedError("snapshot transfers are paced while the group answers queries")
-        self._next_paced_start = now + size.byte_count / _PACED_BYTES_PER_SECOND
+        if request.sender_id != self._paced_id or now >= self._next_paced_start:
+            self._next_paced_start = now + size.byte_count / _PACED_BYTES_PER_SECOND
+            self._paced_id = request.sender_id
 
         def rank_source(member: Member) -> tuple[float, ...]:
             is_small = size.byte_count < _MIN_DELEGATED_BYTES
@@ -164,16 +169,40 @@ class SnapshotSource:
 
     async def serve_part(self, request: TransferPartRequest) -> TransferPart:
         transfer = self._find_transfer(request) or self._begin_transfer(request)
-        try:
+        with self._keep_transfer(transfer):
             part, byte_count = await self._runtime.run_in_worker(
                 lambda: transfer.read_part(request.offset, request.max_bytes)
             )
-            await self._throttle_transfer(byte_count)
-        finally:
-            now = self._runtime.get_time()
-            timeout = _compute_stall_timeout(now - transfer.started_at, MAX_FIRST_STALL_TIMEOUT)
-            transfer.expiry = now + timeout
+            await self._throttle_transfer(byte_count / _MAX_STREAM_BYTES_PER_SECOND)
         return part
+
+    async def list_files(self, request: TransferPartRequest) -> FileListing | None:
+        transfer = self._find_transfer(request) or self._begin_transfer(request)
+        with self._keep_transfer(transfer), contextlib.suppress(DiskFullError):
+            return await self._disk.write_files(transfer.list_files)
+        return None
+
+    async def serve_files(self, request: FilePartRequest) -> list[bytes]:
+        transfer = self._find_transfer(request)
+        files = transfer.files if transfer else {each.ref: each for each in self._disk.list_files()}
+        if (byte_count := sum(count for _, _, count in request.spans)) > MAX_PART_BYTES:
+            raise InvalidRequestError(f"spans must have at most {MAX_PART_BYTES} bytes in all")
+        for ref, offset, count in request.spans:
+            if not 0 <= offset <= offset + count <= ref.byte_count:
+                raise InvalidRequestError(f"{count} bytes at {offset} are outside {ref.name}")
+            if ref not in files or files[ref].damage:
+                raise UnavailableError(f"this member has no intact file {ref.name}")
+
+        def read_spans() -> list[bytes]:
+            parts = [files[ref].read_at(offset, count) for ref, offset, count in request.spans]
+            for ref, offset, count in request.spans[-1:]:
+                files[ref].prefetch(offset + count, MAX_PART_BYTES)
+            return parts
+
+        with self._keep_transfer(transfer):
+            parts = await self._runtime.run_in_worker(read_spans)
+            await self._throttle_transfer(byte_count / _MAX_FILE_BYTES_PER_SECOND)
+        return parts
 
     def end_transfer(self, request: TransferPartRequest) -> None:
         if self._find_transfer(request):
@@ -187,7 +216,20 @@ class SnapshotSource:
             if transfer.expiry > now and configuration.get_member(member_id)
         }
 
-    def _find_transfer(self, request: TransferPartRequest) -> _Transfer | None:
+    @contextlib.contextmanager
+    def _keep_transfer(self, transfer: _Transfer | None) -> Iterator[None]:
+        """Surround a request. A failure of this member's disk is none of the receiver's."""
+        try:
+            yield
+        except (CorruptDataError, DiskFailedError) as error:
+            raise UnavailableError(f"the source cannot read its state: {error}") from None
+        finally:
+            if transfer is not None:
+                now = self._runtime.get_time()
+                timeout = compute_stall_timeout(now - transfer.started_at, MAX_FIRST_STALL_TIMEOUT)
+                transfer.expiry = now + timeout
+
+    def _find_transfer(self, request: TransferPartRequest | FilePartRequest) -> _Transfer | None:
         transfer = self._transfers.get(request.sender_id)
         return transfer if transfer is not None and transfer.id == request.transfer_id else None
 
@@ -203,7 +245,7 @@ class SnapshotSource:
         if len(self._transfers) >= MAX_TRANSFERS:
             raise OverloadedError(f"{MAX_TRANSFERS} snapshot transfers are in progress")
         transfer = _Transfer(
-            request.transfer_id, self._applier.capture_snapshot(), self._runtime.get_time()
+            request.transfer_id, self._applier.capture_state(), self._runtime.get_time()
         )
         self._transfers[request.sender_id] = transfer
         return transfer
@@ -216,54 +258,8 @@ class SnapshotSource:
             and self._local.log.byte_count <= _MAX_PACED_LOG_BYTES
         )
 
-    async def _throttle_transfer(self, byte_count: int) -> None:
+    async def _throttle_transfer(self, duration: float) -> None:
         now = self._runtime.get_time()
         delay = max(self._throttled_until - now, 0.0)
-        self._throttled_until = now + delay + byte_count / _MAX_BYTES_PER_SECOND
+        self._throttled_until = now + delay + duration
         await asyncio.sleep(delay)
-
-
-async def fetch_parts(
-    runtime: Runtime,
-    endpoint: Endpoint,
-    source: PeerInfo,
-    request: TransferPartRequest,
-    min_stall_timeout: float,
-) -> AsyncIterator[TransferPart]:
-    """Yield the parts from `request` on. Raises `UnavailableError` if they stop arriving."""
-    started_at, round_trip = runtime.get_time(), math.inf
-    while True:
-        sent_at = runtime.get_time()
-        timeout = _compute_stall_timeout(sent_at - started_at, min_stall_timeout)
-        part = await _fetch_part(endpoint, source, request, timeout)
-        duration = max(runtime.get_time() - sent_at, 1e-6)
-        round_trip = min(round_trip, duration)
-        yield part
-        if part.is_last:
-            return
-        max_bytes = min(
-            int(len(part.data) * min(_PART_DURATION / duration, _MAX_PART_GROWTH)),
-            max(int(round_trip * _TARGET_BYTES_PER_SECOND), _SMALL_PART_BYTES),
-        )
-        request = msgspec.structs.replace(
-            request,
-            offset=request.offset + len(part.data),
-            max_bytes=min(max(max_bytes, MIN_PART_BYTES), MAX_PART_BYTES),
-        )
-
-
-async def _fetch_part(
-    endpoint: Endpoint, source: PeerInfo, request: TransferPartRequest, timeout: float
-) -> TransferPart:
-    """Ask again only after a connection has failed, so that no part is in flight twice."""
-    reason = "the link is open, but a chunk does not pass"
-    try:
-        async with asyncio.timeout(timeout):
-            while True:
-                try:
-                    return await endpoint.call(source, FETCH_TRANSFER_PART, request, 2 * timeout)
-                except CallError as error:
-                    reason = str(error)
-                await asyncio.sleep(_RECONNECT_DELAY)
-    except TimeoutError:
-        raise UnavailableError(f"no data arrived for {timeout:.0f} s: {reason}") from None

@@ -96,9 +96,8 @@ class LogWriter:
         await self._sync_log()  # A snapshot must not be ahead of the stored term or entries.
         await self._disk.save_snapshot(snapshot, keep_later_entries=True)
 
-    async def replace_log(self, encode_snapshot: Callable[[], Snapshot]) -> None:
+    async def replace_log(self, snapshot: Snapshot) -> None:
         """Store a received snapshot, between `Node.begin_install` and `Node.finish_install`."""
-        snapshot = encode_snapshot()
         position = snapshot.point.term, snapshot.point.index
         try:
             await self._sync_log()
@@ -107,20 +106,20 @@ class LogWriter:
             await self._disk.save_snapshot(snapshot, keep_later_entries=False)
         except CorruptDataError as error:
             logger.error("replacing the stored replica, which is corrupt: %s", error)
-            await self.rewrite_replica(encode_snapshot)
+            await self.rewrite_replica(lambda: asyncio.sleep(0, snapshot))
         self._update_watermark(self._watermark.hard_state, position)
         self._is_replacing_log = False
 
-    async def rewrite_replica(self, capture_snapshot: Callable[[], Snapshot]) -> None:
+    async def rewrite_replica(self, persist_state: Callable[[], Awaitable[Snapshot]]) -> None:
         """Replace a damaged replica by a snapshot and the later entries, as one write.
 
-        The memory may hold the only intact copy, so a failure must not close the replica. Until
+        The memory may hold the only intact log, so a failure must not close the replica. Until
         an attempt succeeds, the member syncs nothing, like one whose disk hangs.
         """
         await self._suspend_appends()
         while True:
             try:
-                await self._create_replica(capture_snapshot())
+                await self._create_replica(await persist_state())
                 break
             except (CorruptDataError, DiskFailedError) as error:
                 self.rewrite_warning.set(

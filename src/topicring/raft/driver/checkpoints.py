@@ -1,0 +1,67 @@
+"""Decides when a member writes a checkpoint, which shortens its log and frees obsolete files."""
+
+import math
+import random
+
+from topicring.raft.driver.applier import Applier
+from topicring.storage.disk import Disk, DiskSpace
+
+# A checkpoint writes the deletion marks of all rows, so its interval grows with the state. The upper
+# limit bounds the replay at a start.
+MIN_CHECKPOINT_COST = 8 << 20
+_MAX_CHECKPOINT_COST = 32 << 20
+_COST_SHARE = 1 / 64
+# All members apply the same log, so each one scales its thresholds by a random factor. Otherwise
+# they would checkpoint together, and every commit would wait for a busy disk.
+_THRESHOLD_FACTORS = (0.5, 1.5)
+_SIZE_CHECK_PERIOD = 10.0
+# With its reserve in use, a member writes a checkpoint that frees this share of the margin.
+_MIN_FREED_MARGIN_SHARE = 1 / 32
+
+
+class CheckpointSchedule:
+    def __init__(self, peer_name: str, disk: Disk, applier: Applier) -> None:
+        self._peer_name = peer_name
+        self._disk = disk
+        self._applier = applier
+        self._min_freed_bytes = math.inf
+        self._postponed_until = -math.inf
+        self._max_replay_cost = math.inf
+        self.begin_checkpoint()
+
+    def begin_checkpoint(self) -> None:
+        # A restart keeps the factor. With a new one, many members would checkpoint as they start.
+        seed = f"{self._peer_name} {self._applier.applied_index}"
+        self.factor = random.Random(seed).uniform(*_THRESHOLD_FACTORS)
+        self._next_size_check = -math.inf
+
+    def postpone(self, now: float) -> None:
+        self._postponed_until = now + _SIZE_CHECK_PERIOD
+
+    def record_space(self, space: DiskSpace | None) -> bool:
+        """Return whether the reserve is in use. None stands for a measurement to ignore."""
+        reserve_bytes = self._applier.machine.estimate_size().reserve_disk_bytes
+        min_freed_bytes = math.inf
+        if space is not None and space.free_bytes < reserve_bytes + space.margin_bytes:
+            min_freed_bytes = _MIN_FREED_MARGIN_SHARE * space.margin_bytes
+        if min(min_freed_bytes, self._min_freed_bytes) < math.inf:
+            self._next_size_check = -math.inf
+        self._min_freed_bytes = min_freed_bytes
+        return min_freed_bytes < math.inf
+
+    def is_due(self, now: float) -> bool:
+        if now >= self._next_size_check:
+            self._next_size_check = now + _SIZE_CHECK_PERIOD * self.factor
+            self._max_replay_cost = self._compute_max_replay_cost()
+        return self._applier.replay_cost > self._max_replay_cost and now >= self._postponed_until
+
+    def _compute_max_replay_cost(self) -> float:
+        """The files that the state no longer uses count like entries: both would be freed."""
+        machine = self._applier.machine
+        stored_bytes = machine.estimate_size().snapshot_bytes
+        used_refs = {file.ref for file in machine.list_files()}
+        refs = {file.ref for file in self._disk.list_files()}
+        obsolete_bytes = sum(ref.byte_count for ref in refs - used_refs)
+        new_bytes = max(0, stored_bytes - sum(ref.byte_count for ref in used_refs))
+        cost = min(max(_COST_SHARE * stored_bytes, MIN_CHECKPOINT_COST), _MAX_CHECKPOINT_COST)
+        return min(self.factor * cost, self._min_freed_bytes + new_bytes) - obsolete_bytes
