@@ -1,12 +1,14 @@
 """Replays a stored replica, and digests what it does."""
 
+import functools
 import hashlib
 
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.manifest import Manifest
 from topicring.protocol.commands import decode_command
 from topicring.replica.state.machine import apply_command
-from topicring.replica.state.range_state import RangeState
+from topicring.replica.state.snapshot import convert_stream, open_state
+from topicring.storage.files import Content
 
 MANIFEST = Manifest(exchange_id="replay", dimensions=4)
 
@@ -25,8 +27,8 @@ def list_request_keys(history):
 
 async def compute_replay_digests(disk):
     """Return digests of the values on which all members of a group must agree."""
-    stored = await disk.load()
-    state = RangeState.decode_snapshot(MANIFEST, stored.snapshot.chunks)
+    stored = await disk.load(functools.partial(convert_stream, MANIFEST))
+    state = open_state(MANIFEST, Content(stored.snapshot.chunks, stored.snapshot.files), None)
     history, results, evictions = state.history, [], []
     for entry in stored.entries:
         command = decode_command(entry.command, MANIFEST.dimensions)

@@ -24,7 +24,7 @@ RECORD_PATH = Path(__file__).with_name("schemas.json")
 _OPAQUE_WIRE_TYPES = [
     "transport.hello:Hello",
     "protocol.commands:Command",
-    "replica.state.range_state:_Header",
+    "replica.state.snapshot:_Header",
 ]
 _DATA_DIRECTORY_TYPES = [
     "gossip.store:_SavedState",
@@ -37,7 +37,7 @@ _DATA_DIRECTORY_TYPES = [
     "storage.legacy.sqlite_log:Trailer",
     "storage.log_file:LogHeader",
     "protocol.commands:Command",
-    "replica.state.range_state:_Header",
+    "replica.state.snapshot:_Header",
     "server.ownership:_Owner",
 ]
 # Files and signed documents that have a `format_version` of their own.

@@ -25,7 +25,9 @@ from topicring.protocol.raft_state import Configuration, Entry, HardState, Snaps
 from topicring.protocol.replica_messages import Deletion, Registration
 from topicring.replica.state.machine import apply_command
 from topicring.replica.state.range_state import RangeState
+from topicring.replica.state.snapshot import RangeCapture
 from topicring.storage.disk import Identity, Snapshot
+from topicring.storage.files import MemoryFileStore
 from topicring.storage.system_disk import SystemDisk
 
 RELEASE = metadata.version("topicring")
@@ -108,7 +110,10 @@ def build_snapshot(builder):
         encoded = commands.encode_command(command)
         apply_command(state, commands.decode_command(encoded, MANIFEST.dimensions), 0)
     builder.commands.clear()
-    return Snapshot(SnapshotPoint(1, 1, Configuration(1, (MEMBER,))), state.capture_snapshot())
+    return Snapshot(
+        SnapshotPoint(1, 1, Configuration(1, (MEMBER,))),
+        *RangeCapture(state).persist(MemoryFileStore()),
+    )
 
 
 def append_log(builder):

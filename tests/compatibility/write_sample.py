@@ -43,9 +43,11 @@ from topicring.raft.driver.tombstones import TombstoneStore
 from topicring.replica.handoff.copier import Copier
 from topicring.replica.state.machine import apply_command
 from topicring.replica.state.range_state import RangeState
+from topicring.replica.state.snapshot import RangeCapture, open_state
 from topicring.runtime.environment import SystemRuntime
 from topicring.server.ownership import claim_data_directory
 from topicring.storage.disk import Identity, Snapshot
+from topicring.storage.files import Content, MemoryFileStore
 from topicring.storage.system_disk import SystemDisk
 from topicring.transport.frames import PROTOCOL_VERSION
 from topicring.trust import certificates
@@ -127,7 +129,7 @@ class SampleBuilder:
 
     def capture_snapshot(self):
         point = SnapshotPoint(self.entries[-1].index, 1, Configuration(1, (MEMBER,)))
-        return Snapshot(point, list(self.state.capture_snapshot()))
+        return Snapshot(point, *RangeCapture(self.state).persist(MemoryFileStore()))
 
     def release_interval(self, handoff):
         target = handoff.target
@@ -170,7 +172,7 @@ async def write_replica(disk):
 
     late_ids = builder.register_rows("marine-lab", 32)  # Large enough to be stored compressed.
     builder.delete_rows(None, early_ids[3:6] + late_ids[:3])
-    source_state = RangeState.decode_snapshot(MANIFEST, builder.state.capture_snapshot())
+    source_state = open_state(MANIFEST, Content(RangeCapture(builder.state).export_chunks()), None)
     builder.release_interval(handoff)
     await builder.adopt_interval(edge, source_state)
     handoff = builder.build_handoff(edge, is_outgoing=True)

@@ -14,6 +14,7 @@ from topicring.protocol.replica_messages import Deletion, Registration
 from topicring.replica.reads.search import attempt_search
 from topicring.replica.state.machine import RangeMachine
 from topicring.replica.writes.late_writes import find_superseded_rows
+from topicring.storage.files import MemoryFileStore
 
 GROUP_ID = 7
 MANIFEST = Manifest(exchange_id="test", dimensions=4, bounds=(0, 1))
@@ -49,7 +50,8 @@ class Group:
         return self.machine.apply_entry(self.append_command(command))
 
     def reload_snapshot(self):
-        self.machine.install_state(self.machine.decode_snapshot(self.machine.capture_snapshot()))
+        content = self.machine.capture_state().persist(store := MemoryFileStore())
+        self.machine.install_state(self.machine.open_state(content, store))
 
     def find_superseded_rows(self, message, condition=None, now_ms=10**12):
         """Return the result of the leader's check for late writes, for each row."""

@@ -12,7 +12,7 @@ import contextlib
 import dataclasses
 import functools
 import logging
-from collections.abc import AsyncIterator, Awaitable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 
 import msgspec
 
@@ -28,7 +28,7 @@ from topicring.replica.ownership import predict_replica_ownership
 from topicring.replica.replica import Replica
 from topicring.replica.state.range_state import RangeState
 from topicring.runtime.tasks import TaskSet, gather_results
-from topicring.storage.disk import StoredReplica
+from topicring.storage.disk import Disk, StoredReplica
 from topicring.storage.errors import DiskFailedError
 
 logger = logging.getLogger(__name__)
@@ -45,7 +45,7 @@ class RetentionSpaceError(Exception):
 
 @dataclasses.dataclass
 class _Capture:
-    stored: StoredReplica | None  # None after a failed save: its chunks can be read only once.
+    persist: Callable[[Disk], Awaitable[StoredReplica]]
     interval: Interval
     generation: int
     byte_count: int
@@ -103,15 +103,15 @@ class CopyRetention:
             if await self._confirm_owners(intervals):
                 return True
             space = await context.disk.measure_space()
-            if not capture.stored or space.free_bytes < capture.byte_count + space.margin_bytes:
+            if space.free_bytes < capture.byte_count + space.margin_bytes:
                 logger.warning("no disk space to keep %s, whose owner does not answer", intervals)
                 return False
             logger.warning("keeping an old copy of %s, whose owner does not answer", intervals)
-            stored, capture.stored = capture.stored, None
-            # A recovery names each copy by its identity, so this one must differ from the member's.
-            member_id = generate_id(context.runtime.rng)
-            identity = msgspec.structs.replace(stored.identity, member_id=member_id)
             try:
+                stored = await capture.persist(context.disk)
+                # A recovery names each copy by its identity, so it must differ from the member's.
+                member_id = generate_id(context.runtime.rng)
+                identity = msgspec.structs.replace(stored.identity, member_id=member_id)
                 await self._store.save_retained_copy(dataclasses.replace(stored, identity=identity))
             except DiskFailedError as error:
                 logger.warning("cannot save the old copy: %s", error)
@@ -125,7 +125,7 @@ class CopyRetention:
         if self._capture or replica.is_closed or not _is_out_of_contact(replica):
             return
         if (state := predict_replica_ownership(replica)).interval is not None:
-            byte_count = replica.machine.estimate_size().byte_count + log.unapplied_bytes
+            byte_count = replica.machine.estimate_size().snapshot_bytes + log.unapplied_bytes
             self._capture = _Capture(
                 log.capture_replica(), state.interval, state.generation, byte_count
             )

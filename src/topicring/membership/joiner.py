@@ -119,9 +119,7 @@ class Joiner:
         space = await context.disk.measure_space()
         free_memory_bytes = context.runtime.measure_available_memory()
         sizes = {
-            record.group_id: StateSize(
-                record.load.byte_count, record.load.memory_bytes, record.load.stored_bytes
-            )
+            record.group_id: StateSize.from_load(record.load)
             for record in self._range_map.get_records()
         }
         for margin_share in (1.0, COPY_MARGIN_SHARE):  # Prefer a range that could still grow.

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import functools
 import logging
 import math
 from collections.abc import Awaitable, Callable
@@ -24,10 +25,12 @@ from topicring.protocol.membership_messages import FoundRequest, JoinReply, Remo
 from topicring.protocol.raft_state import Configuration, Lineage, Position, WatermarkEvidence
 from topicring.raft.core.errors import IdExpiredError, StateRollbackError
 from topicring.raft.core.forks import ForkLostError, RivalForkError
+from topicring.raft.driver.snapshots import ReloadRequiredError
 from topicring.raft.driver.startup import (
     create_founder,
     create_learner,
     load_replica,
+    quarantine_replica,
     replace_with_founder,
 )
 from topicring.raft.driver.tombstones import TombstoneStore
@@ -35,9 +38,10 @@ from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
 from topicring.replica.state.range_state import RangeState
+from topicring.replica.state.snapshot import RangeCapture, convert_stream
 from topicring.runtime.tasks import Signal, TaskSet
 from topicring.storage.disk import Identity, StoredReplica
-from topicring.storage.errors import DiskFailedError
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.transport.hello import DuplicateNameError
 
 logger = logging.getLogger(__name__)
@@ -93,7 +97,9 @@ class MembershipLifecycle:
         self._recovered_intervals: list[Interval] = []  # Of the fenced copy that it last gave up.
         self._leave_count = 0  # Of the `leave` calls in progress.
         self._has_left = False
-        self._must_reload = False  # The stored replica was closed only to change its member id.
+        self._must_reload = (
+            False  # The stored replica was closed only for a new member id or a repair.
+        )
         self._may_have_missed_recovery = False  # Between memberships. `FenceCheck` explains it.
         self._released_group_ids: set[GroupId] = set()  # They have removed this process.
         self._has_been_member = False  # In an earlier membership of this process.
@@ -151,7 +157,8 @@ class MembershipLifecycle:
     async def load_stored_replica(self) -> StoredReplica | None:
         await self.tombstones.load()
         await self.quarantine.load_origins()
-        if stored := await load_replica(self._context.disk, self._context.runtime.rng):
+        convert = functools.partial(convert_stream, self._context.manifest)
+        if stored := await load_replica(self._context.disk, self._context.runtime.rng, convert):
             # Vote requests can arrive before the log starts, and must get no copyless vote.
             self._stored_group_id = stored.identity.group_id
             self._context.endpoint.set_ring_id(stored.identity.ring_id)
@@ -336,6 +343,9 @@ class MembershipLifecycle:
                             "resumed from a memory snapshot: %s",
                             error,
                         )
+                        self._must_reload = self._may_have_missed_recovery = True
+                    except ReloadRequiredError:
+                        logger.warning("loading the replica again, which is now repaired")
                         self._must_reload = self._may_have_missed_recovery = True
                     finally:
                         self.retention.discard_capture()
@@ -556,7 +566,7 @@ class MembershipLifecycle:
             state.interval, state.generation = KEY_SPACE, 1
         state.incoming = request.incoming
         identity = Identity(request.ring_id, request.group_id, member_id)
-        chunks = list(state.capture_snapshot())
+        chunks = RangeCapture(state).export_chunks()
         try:
             await self._open_replica(
                 await create_founder(self._context.disk, identity, request.members, chunks)
@@ -579,7 +589,7 @@ class MembershipLifecycle:
                     await self.quarantine.move_replica(None)
             await self._open_replica(
                 await replace_with_founder(
-                    self._context.disk, identity, founder, state.capture_snapshot(), rng
+                    self._context.disk, identity, founder, RangeCapture(state), rng
                 )
             )
         self._recovered_state = None
@@ -611,7 +621,12 @@ class MembershipLifecycle:
         membership = Membership(self._context, self._gossip, self._locator, self.fences, stored)
         if self._may_have_missed_recovery:
             membership.replica.log.suspend_service()
-        await membership.replica.start()
+        try:
+            await membership.replica.start()
+        except CorruptDataError as error:
+            await quarantine_replica(self._context.disk, error)
+            self._stored_group_id = None
+            return
         if membership.is_fenced or self._find_rival(membership.replica):
             self.fences.raise_disputes(membership.replica)
             self.fenced_replica = membership.replica

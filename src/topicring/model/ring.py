@@ -75,6 +75,8 @@ class RangeLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
     memory_bytes: int = 0  # Of the descriptors and their index.
     stored_bytes: int = 0  # See `StateSize`.
     low_space_ids: tuple[MemberId, ...] = ()  # Voters within their reserve of disk or memory.
+    merge_memory_bytes: int | None = None  # See `StateSize`.
+    merge_disk_bytes: int | None = None
 
     def is_healthy(self, member_id: MemberId) -> bool:
         return member_id not in self.unreachable_ids and member_id not in dict(self.impairments)

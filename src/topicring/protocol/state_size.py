@@ -44,12 +44,18 @@ class StateSize(msgspec.Struct, frozen=True, array_like=True):
 
     def scale(self, share: float) -> "StateSize":
         """Return the size of `share` of the rows. Their merges may be as large as before."""
-        memory_bytes, stored_bytes = round(share * self.memory_bytes), round(share * self.snapshot_bytes)
+        memory_bytes, stored_bytes = (
+            round(share * self.memory_bytes),
+            round(share * self.snapshot_bytes),
+        )
         return StateSize(
             round(share * self.byte_count),
             memory_bytes,
             stored_bytes,
-            max(round(share * self.reserve_memory_bytes), min(self.reserve_memory_bytes, memory_bytes)),
+            max(
+                round(share * self.reserve_memory_bytes),
+                min(self.reserve_memory_bytes, memory_bytes),
+            ),
             max(round(share * self.reserve_disk_bytes), min(self.reserve_disk_bytes, stored_bytes)),
         )
 

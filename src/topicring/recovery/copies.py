@@ -31,8 +31,10 @@ from topicring.replica.replica import Replica
 from topicring.replica.state.history import RequestHistory
 from topicring.replica.state.machine import apply_command
 from topicring.replica.state.range_state import RangeState
+from topicring.replica.state.snapshot import RangeCapture, open_state
 from topicring.storage.disk import Identity, StoredReplica
 from topicring.storage.errors import CorruptDataError, DiskFailedError
+from topicring.storage.files import Content, MemoryFileStore
 
 # Covers replaying a log and writing a snapshot.
 COPY_TIMEOUT = 120.0
@@ -125,18 +127,16 @@ class CopyReader:
     async def _replay_log(self, identity: Identity | None) -> tuple[RangeState, dict[bytes, int]]:
         """Return the state after all entries, and its `StateSummary.committed_requests`."""
         manifest, replica = self._context.manifest, self.get_replica()
-        chunks: Iterable[bytes]
+        source: RangeCapture | Content
         commands: Iterable[tuple[int, DecodedCommand]]
         if identity is None:
             return RangeState(manifest), {}
         if replica and replica.identity == identity:
-            chunks, commands = (
-                replica.state.capture_snapshot(),
-                [*replica.machine.pending.items()],
-            )
+            source, commands = RangeCapture(replica.state), [*replica.machine.pending.items()]
             acknowledged_index = replica.log.acknowledged_index
         elif stored := await self._find_copy(identity):
-            chunks, commands = stored.snapshot.chunks, list_commands(stored, manifest)
+            source = Content(stored.snapshot.chunks, stored.snapshot.files)
+            commands = list_commands(stored, manifest)
             acknowledged_index = stored.hard_state.acknowledged_index
         else:
             self.clear_reports()
@@ -144,7 +144,9 @@ class CopyReader:
             raise UnavailableError(f"peer {name} has changed its group since the survey")
 
         def build_state() -> tuple[RangeState, dict[bytes, int]]:
-            state, sample = RangeState.decode_snapshot(manifest, chunks), None
+            # A survey writes nothing, because the disk may be full or failing.
+            content = source if isinstance(source, Content) else source.persist(MemoryFileStore())
+            state, sample = open_state(manifest, content, None), None
             for index, command in commands:
                 if sample is None and index > acknowledged_index:
                     sample = _sample_requests(state)
@@ -162,7 +164,7 @@ class CopyReader:
             chunk = await context.endpoint.call(source.peer, FETCH_CHUNK, request, COPY_TIMEOUT)
             if chunk is None:
                 return await context.runtime.run_in_worker(
-                    lambda: RangeState.decode_snapshot(context.manifest, chunks)
+                    lambda: open_state(context.manifest, Content(chunks), None)
                 )
             chunks.append(chunk)
 
@@ -186,7 +188,7 @@ class CopyReader:
         state = await self.load_state(identity)
         for part in KEY_SPACE.subtract(interval):
             state.table.delete_interval(part)
-        return state.capture_snapshot()
+        return RangeCapture(state).export_chunks()
 
 
 def list_commands(

@@ -22,7 +22,7 @@ from topicring.recovery.redundancy import is_redundant
 from topicring.recovery.survey import SurveyedCopy, fetch_survey_replies
 from topicring.replica.context import ReplicaContext
 from topicring.replica.ownership import predict_ownership
-from topicring.replica.state.range_state import RangeState
+from topicring.replica.state.snapshot import read_ownership
 from topicring.storage.errors import CorruptDataError
 
 logger = logging.getLogger(__name__)
@@ -142,7 +142,7 @@ async def summarize_quarantined_copy(
         stored = await load_quarantined_copy(context, name)
         state = await context.runtime.run_in_worker(
             lambda: predict_ownership(
-                RangeState.decode_header(manifest, stored.snapshot.chunks),
+                read_ownership(manifest, stored.snapshot.chunks),
                 list_commands(stored, manifest),
             )
         )

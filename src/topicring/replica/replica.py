@@ -53,7 +53,12 @@ class Replica:
     ) -> None:
         self.identity = stored.identity
         self.changed = Signal()
-        self._compactor = Compactor(context.runtime, lambda: self.state.table, context.disk.files)
+        self._compactor = Compactor(
+            context.runtime,
+            lambda: self.state.table,
+            context.disk.files,
+            lambda: self.log.request_checkpoint(),
+        )
         self.machine = RangeMachine(context.manifest, context.directory, self._record_command)
         self.log = ReplicatedLog(
             context.runtime,

@@ -1,7 +1,7 @@
 """Keeps a reserve of disk and memory: registrations stop, while reads and deletions go on.
 
-On the disk, it is room for one more snapshot, without which deletions could free no space, plus a
-margin for the log. In memory, it is room for the second copy of the rows that a compaction needs.
+It is the space and the memory of the largest merge, without which deletions could free neither,
+plus a margin for the log.
 A member whose reserve is in use tells the voters. A few such members do not stop the group: they
 are replaced once their disks are full, and ask for that once they reach their operators' limits.
 """
@@ -156,8 +156,10 @@ class SpaceMonitor:
         self._log.record_space(space)
         self._bytes_until_check = space.margin_bytes // _CHECKS_PER_MARGIN
         size = self._machine.estimate_size()
-        reserve_bytes = size.byte_count + space.margin_bytes
-        spare_disk_bytes = space.free_bytes + space.checkpoint_bytes - reserve_bytes
+        reserve_bytes = size.reserve_disk_bytes + space.margin_bytes
+        spare_disk_bytes = (
+            space.free_bytes + space.checkpoint_bytes + space.old_log_bytes - reserve_bytes
+        )
         if spare_disk_bytes >= 0:
             self.warning.clear()
         else:
@@ -169,7 +171,7 @@ class SpaceMonitor:
         # Includes the records' growth until the next check.
         record_cost = self._estimate_record_cost() + 4 * self._bytes_until_check
         if has_grown or self._spare_memory_bytes <= record_cost:  # An idle peer saves this.
-            self._check_memory(size.memory_bytes + MEMORY_MARGIN_BYTES)
+            self._check_memory(size.reserve_memory_bytes + MEMORY_MARGIN_BYTES)
         if 0 < (spare_bytes := min(spare_disk_bytes, self._spare_memory_bytes)) < record_cost:
             self._report_spare_bytes(int(spare_bytes))
         if self.warning.message or self.memory_warning.message:

@@ -224,12 +224,12 @@ class Doctor:
         sync = Finding("disk sync", "ok", f"a synced write takes {1000 * duration:.1f} ms")
         if duration > _SLOW_SYNC_DURATION:
             sync = Finding(sync.check, "warning", f"{sync.detail}; {remedy}")
-        reserve_bytes = self._estimate_size().byte_count + space.margin_bytes
+        reserve_bytes = self._estimate_size().reserve_disk_bytes + space.margin_bytes
         return [sync, _evaluate_space("disk space", space.free_bytes, reserve_bytes, "--max-disk")]
 
     def _check_memory(self) -> Finding:
         free_bytes = self._runtime.measure_available_memory()
-        reserve_bytes = self._estimate_size().memory_bytes + MEMORY_MARGIN_BYTES
+        reserve_bytes = self._estimate_size().reserve_memory_bytes + MEMORY_MARGIN_BYTES
         return _evaluate_space("memory", free_bytes, reserve_bytes, "--max-memory")
 
     def _estimate_size(self) -> StateSize:

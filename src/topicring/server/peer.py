@@ -208,7 +208,9 @@ class Peer:
             messages["slow_disk"] = replica.log.hang_warning.message
             if impairment := replica.log.impairment or replica.log.reported_impairment:
                 messages[impairment.label] = f"this peer is impaired: {impairment.describe()}"
-            messages["damaged_copy"] = replica.log.rewrite_warning.message
+            messages["damaged_copy"] = (
+                replica.log.rewrite_warning.message or replica.log.repair_warning.message
+            )
             messages["low_disk"] = replica.space.warning.message
             messages["low_memory"] = replica.space.memory_warning.message
             messages["slow_snapshot"] = replica.log.download_warning.message

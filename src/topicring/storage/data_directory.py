@@ -8,7 +8,14 @@ from functools import partial
 from typing import Protocol, TypeVar
 
 from topicring.protocol.raft_state import Entry, HardState
-from topicring.storage.disk import Converter, DiskSpace, Identity, Snapshot, StoredEntries, StoredReplica
+from topicring.storage.disk import (
+    Converter,
+    DiskSpace,
+    Identity,
+    Snapshot,
+    StoredEntries,
+    StoredReplica,
+)
 from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.storage.file_store import DiskFileStore
 from topicring.storage.file_system import (

@@ -181,16 +181,16 @@ class LogFile:
 
     def read_entries(self, first_index: int, last_index: int) -> Iterator[Entry]:
         """Yield the entries between both indices. No append may replace any of them."""
-        if first_index <= last_index:
-            for record in self._reread_records(self.find_offset(first_index), self.length):
-                if record.offset == self.find_offset(first_index):
-                    for entry in _APPEND_DECODER.decode(record.decompress())[1]:
-                        is_live = record.offset == self.find_offset(entry.index)
-                        if entry.index == first_index and is_live:
-                            yield entry
-                            if (first_index := first_index + 1) > last_index:
-                                return
-            raise ValueError(f"last_index must be at most {self.last_index}, got {last_index}")
+        index = first_index
+        if index > last_index:
+            return
+        for record in self._reread_records(self.find_offset(index), self.length):
+            for entry in _APPEND_DECODER.decode(record.decompress())[1]:
+                if entry.index == index and record.offset == self.find_offset(index):
+                    yield entry
+                    if (index := index + 1) > last_index:
+                        return
+        raise ValueError(f"last_index must be at most {self.last_index}, got {last_index}")
 
     def read_chunks(self) -> Iterator[bytes]:
         for record in self._read_synced_records(self._chunks_offset, self._chunks_end):

@@ -31,7 +31,10 @@ class LogHistory:
         for kept_count, log in enumerate(reversed(logs)):
             byte_count += log.file_bytes
             is_needed = needed_index is not None and needed_index < end_index
-            if byte_count > (max_bytes if is_needed else spare_bytes) or kept_count == _MAX_FILE_COUNT:
+            if (
+                byte_count > (max_bytes if is_needed else spare_bytes)
+                or kept_count == _MAX_FILE_COUNT
+            ):
                 return len(logs) - kept_count
             end_index = log.header.point.index
         return 0
@@ -60,4 +63,6 @@ def read_entries(
         if (byte_count := byte_count + len(entry.command) + 128) >= max_bytes:
             break
     remaining_bytes = log.length - log.find_offset(previous_index + 1)
-    return StoredEntries(previous_term, entries, remaining_bytes + sum(x.length for x in later_logs))
+    return StoredEntries(
+        previous_term, entries, remaining_bytes + sum(x.length for x in later_logs)
+    )

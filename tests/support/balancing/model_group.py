@@ -19,6 +19,7 @@ from topicring.protocol import steps
 from topicring.protocol.commands import decode_command
 from topicring.protocol.handoff_messages import STEP_TIMEOUT, HandoffRefusedError
 from topicring.protocol.raft_state import Configuration
+from topicring.protocol.state_size import StateSize
 from topicring.raft.driver.log import MemberHealth
 from topicring.replica.handoff.capacity import POLL_CAPACITY, CapacityReply
 from topicring.replica.handoff.driver import CANCEL_TIMEOUT, HandoffDriver
@@ -46,9 +47,6 @@ class ModelTable:
     def row_count(self):
         return self.count_rows(self._state.interval)
 
-    def estimate_sizes(self):
-        return (ROW_BYTES * self.row_count,) * 2
-
     def count_outside_bounds(self, interval):
         return 0
 
@@ -58,8 +56,6 @@ class ModelTable:
 
 class ModelLog:
     """Stands for the leader's `ReplicatedLog`."""
-
-    stored_ratio = 1.0
 
     def __init__(self, group, members):
         self.configuration = Configuration(1, members)
@@ -136,6 +132,7 @@ class ModelGroup:
         self.map_delay = map_delay
         self.range_map = RangeMap()
         self.state = RangeState(model.manifest)
+        self.machine = SimpleNamespace(estimate_table_size=self._estimate_table_size)
         self.state.table = ModelTable(model.workload, self.state)
         self.log = ModelLog(self, members)
         self.changed = Signal()
@@ -244,6 +241,9 @@ class ModelGroup:
 
         balancer.plan_action = plan_enabled_action
         return balancer
+
+    def _estimate_table_size(self):
+        return StateSize(*[ROW_BYTES * self.state.table.row_count] * 2)
 
 
 class ModelHandoffDriver(HandoffDriver):

@@ -18,7 +18,27 @@ from topicring.raft.driver.router import LogRouter
 from topicring.raft.driver.startup import create_founder, create_learner, load_replica
 from topicring.runtime.tasks import Signal
 from topicring.storage.disk import Identity
+from topicring.storage.file_store import read_verified_blocks
+from topicring.storage.files import Content, write_file
 from topicring.transport.endpoint import Endpoint
+from topicring.transport.frames import PROTOCOL_VERSION
+
+
+class ListCapture:
+    """A checkpoint has one file for each command."""
+
+    def __init__(self, commands, files):
+        self._commands = list(commands)
+        self._files = files
+
+    def persist(self, store):
+        for command in self._commands:
+            if command not in self._files:
+                self._files[command] = write_file(store, [command])
+        return Content([], [self._files[command] for command in self._commands])
+
+    def export_chunks(self):
+        return iter(self._commands)
 
 
 class ListMachine:
@@ -27,6 +47,7 @@ class ListMachine:
     def __init__(self):
         self.commands = []
         self.tracked = []
+        self._files = {}  # By command.
 
     def track_entries(self, entries):
         self.discard_entries(entries[0].index)
@@ -45,14 +66,16 @@ class ListMachine:
         byte_count = sum(map(len, self.commands))
         return StateSize(byte_count, byte_count)
 
-    def capture_snapshot(self):
-        return iter(list(self.commands))
+    def list_files(self):
+        return [self._files[command] for command in self.commands if command in self._files]
 
-    def encode_state(self, state):
-        return iter(list(state))
+    def capture_state(self, state=None):
+        return ListCapture(self.commands if state is None else state, self._files)
 
-    def decode_snapshot(self, chunks):
-        return list(chunks)
+    def open_state(self, content, store):
+        commands = [b"".join(read_verified_blocks(file)) for file in content.files]
+        self._files |= zip(commands, content.files, strict=True)
+        return [*content.chunks, *commands]
 
     def install_state(self, state):
         self.commands, self.tracked = state, []
@@ -72,7 +95,9 @@ class Server:
     def peer(self):
         name, host = f"p{self.id}", self.host
         address = f"{name}.invalid:{self.port}"
-        return PeerInfo(name, address, host.name, "local", host.institution, boot_id=host.boot_id)
+        return PeerInfo(
+            name, address, host.name, "local", host.institution, PROTOCOL_VERSION, host.boot_id
+        )
 
     async def start(self, open_replica=None):
         self.process = self.host.start_process(self.peer.name)

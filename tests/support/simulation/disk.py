@@ -12,8 +12,6 @@ from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from urllib.parse import quote, unquote
 
-import msgspec
-
 from tests.support.simulation.file_system import File, SimulatedCrash, SimulatedFileSystem
 from topicring.storage.data_directory import DataDirectory
 from topicring.storage.errors import CorruptDataError
@@ -23,7 +21,7 @@ from topicring.storage.replica_store import LOG_NAME, ReplicaStore
 from topicring.storage.threads import Lane, resolve_future
 from topicring.storage.values import RESERVE_NAME, ValueStore
 
-_READ_OPERATIONS = ("load", "read_value", "close")
+_READ_OPERATIONS = ("load", "read_value", "read_entries", "close")
 _INSTANT_OPERATIONS = (
     "measure_space", "free_files", "verify_replica", "list_quarantined", "load_quarantined"
 )  # fmt: skip
@@ -98,7 +96,7 @@ class Drive:
         self.loss_time = None  # When it was last wiped, restored or corrupted.
         self.max_bytes = math.inf  # As --max-disk, which fails no write.
         self.stalled_completions = None  # While writes hang: the callbacks that complete them.
-        self.sync_records = []  # (virtual time, bytes) of each durable command and request record.
+        self.sync_records = []  # (virtual time, bytes) of each durable command, chunk and file.
         self.watermarks = {}  # By the host's boot count, so a reboot loses the current one.
         self._file_system = _DriveFileSystem(host.scheduler.create_rng(f"drive {host.name}"))
         self._boot_count = host.boot_count  # That of the page cache.
@@ -220,15 +218,17 @@ class _RecordingStore(ReplicaStore):
 
     def save_snapshot(self, snapshot, keep_later_entries):
         snapshot = replace(snapshot, chunks=list(snapshot.chunks))
+        old_files = self.list_files()
         super().save_snapshot(snapshot, keep_later_entries)
-        self._record_snapshot(snapshot)
+        self._record_snapshot(snapshot, old_files)
 
-    def _record_snapshot(self, snapshot):
-        for chunk in snapshot.chunks:
-            # A snapshot proves that it holds a write only by that write's deduplication record.
-            with contextlib.suppress(msgspec.DecodeError):
-                records = msgspec.msgpack.decode(chunk, type=dict[bytes, bytes])
-                self._record_sync(key + record for key, record in records.items())
+    def _record_snapshot(self, snapshot, old_files=()):
+        """A snapshot proves that it holds a write only by that write's deduplication record."""
+        self._record_sync(snapshot.chunks)
+        for file in snapshot.files:
+            if file not in old_files:
+                node = self._drive.file_system.find_node(f"{self._directory}/{file.ref.name}")
+                self._record_sync([node.freeze()])
 
     def _record_sync(self, chunks):
         now = self._drive.host.scheduler.now

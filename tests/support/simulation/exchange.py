@@ -21,6 +21,7 @@ from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import MAX_CLOCK_DRIFT, VOTER_COUNT, Member, PeerInfo, generate_id
 from topicring.raft.driver.startup import create_founder
 from topicring.replica.state.range_state import RangeState
+from topicring.replica.state.snapshot import RangeCapture
 from topicring.storage.disk import Identity
 from topicring.transport.endpoint import Endpoint
 
@@ -239,7 +240,7 @@ class Exchange:
         state.interval, state.generation = interval, 1
         if rows is not None:
             state.table.upsert(rows)
-        chunks = list(state.capture_snapshot())
+        chunks = list(RangeCapture(state).export_chunks())
         group_id = generate_id(self._rng)
         members = [
             Member(generate_id(self._rng), node.info, is_voter=index < VOTER_COUNT)

@@ -1,5 +1,6 @@
 """Damage to stored bytes is detected, is told from a torn append, and is repaired."""
 
+import asyncio
 import errno
 import random
 
@@ -157,7 +158,7 @@ async def test_damaged_log_refuses_writes_until_it_is_rewritten(disk, file_syste
     assert (await disk.measure_space()).replica_bytes > 0
     local.log.append(build_entries(2, 9))
     writer.start_write()
-    await writer.rewrite_replica(lambda: build_snapshot(4))
+    await writer.rewrite_replica(lambda: asyncio.sleep(0, build_snapshot(4)))
     assert local.log.synced_index == 8
     assert await read_state(disk) == (local.hard_state, build_snapshot(4), build_entries(5, 9))
 
@@ -175,7 +176,7 @@ async def test_received_snapshot_replaces_a_damaged_log(disk, file_system):
     with pytest.raises(CorruptDataError):
         await disk.verify_replica()
     local.term, expected = 5, build_snapshot(500, term=5)
-    await writer.replace_log(lambda: expected)
+    await writer.replace_log(expected)
     assert await read_state(disk) == (HardState(5), expected, [])
 
 

@@ -14,7 +14,7 @@ async def test_received_snapshot_is_stored_after_the_term_of_its_leader(tmp_path
     async with open_disk(tmp_path) as disk:
         local, writer = await create_writer(disk)
         local.term, snapshot = 5, build_snapshot(50, term=5)
-        await writer.replace_log(lambda: snapshot)
+        await writer.replace_log(snapshot)
         assert await read_state(disk) == (HardState(5), snapshot, [])
 
 

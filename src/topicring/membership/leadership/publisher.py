@@ -8,6 +8,7 @@ from topicring.gossip.gossip import Gossip
 from topicring.health.liveness import LivenessMonitor
 from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.model.ring import RangeRecord
+from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.replica.replica import Replica
 
 PUBLICATION_PERIOD = 2.0
@@ -57,12 +58,12 @@ class RecordPublisher:
                 impairments.append((state.member.id, state.impairment))
         table = replica.state.table  # During a handoff, it also has rows outside the interval.
         share = record.load.descriptor_count / max(1, table.row_count)
-        byte_count, memory_bytes, *_ = table.estimate_sizes()
+        size = replica.machine.estimate_table_size().scale(share)
+        if replica.log.configuration.version < PROTOCOL_VERSION_6:
+            size = size.adapt_to_release_0_5()
         load = msgspec.structs.replace(
             record.load,
-            byte_count=round(share * byte_count),
-            memory_bytes=round(share * memory_bytes),
-            stored_bytes=round(share * byte_count * replica.log.stored_ratio),
+            **msgspec.structs.asdict(size),
             outside_bounds_count=table.count_outside_bounds(record.interval),
             query_rate=sum(replica.log.get_member_health(m.id).read_rate for m in record.members),
             write_rate=replica.write_meter.rate,

@@ -33,7 +33,6 @@ from topicring.model.ring import (
     COPY_COUNT,
     VOTER_COUNT,
     GroupId,
-    RangeLoad,
     RangeRecord,
     generate_id,
     get_live_members,
@@ -199,7 +198,7 @@ class Rebalancer:
             for state in self._reconfigurator.get_states()
         )
         if can_wait:
-            await self._check_capacity(own, _estimate_size(target.load, 1.0), needs_all=True)
+            await self._check_capacity(own, StateSize.from_load(target.load), needs_all=True)
         await self._check_target_capacity(own, target, own.interval, needs_all=can_wait)
 
     async def _check_target_capacity(
@@ -207,13 +206,11 @@ class Rebalancer:
     ) -> None:
         state = self._replica.state
         share = state.table.count_rows(edge) / max(1, own.load.descriptor_count)
-        rows = _estimate_size(own.load, share)
+        rows = StateSize.from_load(own.load).scale(share)
         # The deduplication records move too, even if the range has no rows.
         record_share = 1.0 if edge == own.interval else min(share, 1.0)
         encoded, in_memory = (round(record_share * each) for each in state.history.estimate_bytes())
-        size = StateSize(
-            rows.byte_count + encoded, rows.memory_bytes + in_memory, rows.snapshot_bytes + encoded
-        )
+        size = rows.add_records(encoded, in_memory)
         await self._check_capacity(target, size, needs_all)
 
     async def _check_capacity(self, record: RangeRecord, size: StateSize, needs_all: bool) -> None:
@@ -336,11 +333,6 @@ class Rebalancer:
             self._endpoint.send(
                 member.peer, NOTIFY_REMOVAL, RemovalNotice(handoff.target.group_id, None)
             )
-
-
-def _estimate_size(load: RangeLoad, share: float) -> StateSize:
-    sizes = load.byte_count, load.memory_bytes, load.stored_bytes
-    return StateSize(*(round(share * size) for size in sizes))
 
 
 def _build_participant(record: RangeRecord) -> Participant:

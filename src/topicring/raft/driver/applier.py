@@ -7,7 +7,6 @@ from typing import Any
 
 from topicring.model.errors import OutcomeUnknownError
 from topicring.protocol.raft_state import SnapshotPoint
-from topicring.protocol.state_size import StateSize
 from topicring.raft.core.leader import Leader
 from topicring.raft.core.log import EntryLog
 from topicring.raft.driver.machine import StateCapture, StateMachine

@@ -90,7 +90,9 @@ class EntryPuller:
             await asyncio.sleep(_POLL_PERIOD)
             return True
         if (fetcher := self._fetcher) is None:
-            fetcher = PartFetcher(self._runtime, messenger.endpoint, leader, MAX_FIRST_STALL_TIMEOUT)
+            fetcher = PartFetcher(
+                self._runtime, messenger.endpoint, leader, MAX_FIRST_STALL_TIMEOUT
+            )
         self._fetcher, identity, index = None, messenger.identity, follower.get_committed_index()
         request = EntryRequest(
             identity.group_id, leader_id, identity.member_id, local.term, index, fetcher.max_bytes

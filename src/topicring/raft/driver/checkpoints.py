@@ -6,8 +6,8 @@ import random
 from topicring.raft.driver.applier import Applier
 from topicring.storage.disk import Disk, DiskSpace
 
-# A checkpoint writes the deletion marks of all rows, so its interval grows with the state. The upper
-# limit bounds the replay at a start.
+# A checkpoint writes the deletion marks of all rows, so its interval grows with the state. The
+# upper limit bounds the replay at a start.
 MIN_CHECKPOINT_COST = 8 << 20
 _MAX_CHECKPOINT_COST = 32 << 20
 _COST_SHARE = 1 / 64

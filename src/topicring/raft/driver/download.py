@@ -11,29 +11,37 @@ from functools import partial
 import msgspec
 
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError
-from topicring.model.ring import MemberId, PeerInfo, generate_id
+from topicring.model.ring import Member, MemberId, PeerInfo, generate_id
+from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.raft_methods import (
     CHOOSE_SOURCE,
     END_TRANSFER,
+    FETCH_TRANSFER_PART,
     SourceRequest,
     TransferPartRequest,
 )
 from topicring.raft.core.local import LocalState
-from topicring.raft.driver.messenger import Messenger
-from topicring.raft.driver.transfer import format_transfer_label
-from topicring.raft.driver.file_methods import CHUNKS_LABEL, LIST_FILES, FileListing, FilePartRequest
+from topicring.raft.driver.file_methods import (
+    CHUNKS_LABEL,
+    LIST_FILES,
+    FileListing,
+    FilePartRequest,
+)
 from topicring.raft.driver.file_receiver import FileReceiver
-from topicring.raft.driver.parts import MAX_FIRST_STALL_TIMEOUT, MIN_PART_BYTES, MIN_STALL_TIMEOUT, PartFetcher
-from topicring.model.versions import PROTOCOL_VERSION_6
-from topicring.model.ring import Member
-from topicring.protocol.raft_methods import FETCH_TRANSFER_PART
-from topicring.storage.errors import DiskFullError
-from topicring.storage.files import FileRef, StoredFile
+from topicring.raft.driver.messenger import Messenger
+from topicring.raft.driver.parts import (
+    MAX_FIRST_STALL_TIMEOUT,
+    MIN_PART_BYTES,
+    MIN_STALL_TIMEOUT,
+    PartFetcher,
+)
+from topicring.raft.driver.transfer import format_transfer_label
 from topicring.runtime.diagnostics import ActiveWarning, format_bytes
 from topicring.runtime.environment import Runtime
 from topicring.storage.chunk_stream import ChunkStream
 from topicring.storage.disk import Disk, Snapshot
-from topicring.storage.errors import DiskFailedError
+from topicring.storage.errors import DiskFailedError, DiskFullError
+from topicring.storage.files import FileRef, StoredFile
 
 logger = logging.getLogger(__name__)
 
@@ -68,7 +76,9 @@ class SnapshotDownloader:
         self._local = local
         self._messenger = messenger
         self._avoided_ids: deque[MemberId] = deque(maxlen=_MAX_AVOIDED_SOURCES)
-        self._resumed_id: MemberId | None = None  # Only this source is likely to have the same files.
+        self._resumed_id: MemberId | None = (
+            None  # Only this source is likely to have the same files.
+        )
         self._receiver = FileReceiver(disk)
         self._installs: _UnfinishedInstalls | None = None  # None until it is read from the disk.
         self._retry_delay = _MIN_RETRY_DELAY
@@ -92,7 +102,9 @@ class SnapshotDownloader:
             try:
                 spans = await receiver.find_missing_spans([ref], ())
                 request = self._build_file_request(member.id, 0)
-                return (await receiver.fetch_spans(self._create_fetcher(member), request, spans))[ref]
+                return (await receiver.fetch_spans(self._create_fetcher(member), request, spans))[
+                    ref
+                ]
             except TopicringError as error:
                 _raise_disk_failure(error)
         return None
@@ -152,7 +164,11 @@ class SnapshotDownloader:
             return None
         avoided_ids, resumed_id, self._resumed_id = tuple(self._avoided_ids), self._resumed_id, None
         if resumed_id is not None:
-            avoided_ids = tuple(member.id for member in self._local.log.configuration.members if member.id != resumed_id)
+            avoided_ids = tuple(
+                member.id
+                for member in self._local.log.configuration.members
+                if member.id != resumed_id
+            )
         free_disk_bytes = space.free_bytes + self._receiver.count_bytes()
         request = SourceRequest(
             group_id=identity.group_id,

@@ -106,7 +106,14 @@ class Driver:
         self._writer = LogWriter(disk, stored, self._node, self._finish_write, self._handle_failure)
         self.snapshot_source = SnapshotSource(runtime, disk, self._node, self._applier)
         self._snapshots = SnapshotManager(
-            runtime, disk, self._node, self._forks, self._applier, self._writer, self._messenger, lambda: self._check_id(runtime.get_time())
+            runtime,
+            disk,
+            self._node,
+            self._forks,
+            self._applier,
+            self._writer,
+            self._messenger,
+            lambda: self._check_id(runtime.get_time()),
         )
         self.entry_source = self._snapshots.entry_source
         self.repair_warning = self._snapshots.repair_warning

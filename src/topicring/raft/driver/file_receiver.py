@@ -43,7 +43,9 @@ class FileReceiver:
         missing = [ref for ref in unique_refs if ref not in known]
         self._writers = {ref: self._writers[ref] for ref in missing if ref in self._writers}
         offsets = [self._writers[ref][1] if ref in self._writers else 0 for ref in missing]
-        return deque((ref, at, ref.byte_count - at) for ref, at in zip(missing, offsets, strict=True))
+        return deque(
+            (ref, at, ref.byte_count - at) for ref, at in zip(missing, offsets, strict=True)
+        )
 
     async def fetch_spans(
         self,
@@ -56,7 +58,9 @@ class FileReceiver:
         try:
             while spans:
                 part_spans = _take_spans(spans, fetcher.max_bytes)
-                parts = await fetcher.fetch_part(FETCH_FILE_PART, replace(request, spans=part_spans))
+                parts = await fetcher.fetch_part(
+                    FETCH_FILE_PART, replace(request, spans=part_spans)
+                )
                 if [len(part) for part in parts] != [count for _, _, count in part_spans]:
                     raise CorruptDataError(f"{fetcher.source.name} sent other spans than requested")
                 fetcher.record_part(sum(map(len, parts)))

@@ -18,12 +18,18 @@ from topicring.protocol.raft_methods import (
     Envelope,
     SourceReply,
     SourceRequest,
-    TransferPart,
     TransferPartRequest,
     VoterReport,
 )
 from topicring.raft.driver.catch_up import EntrySource
-from topicring.raft.driver.file_methods import FETCH_ENTRIES, FETCH_FILE_PART, LIST_FILES, EntryBatch, EntryRequest, FilePartRequest
+from topicring.raft.driver.file_methods import (
+    FETCH_ENTRIES,
+    FETCH_FILE_PART,
+    LIST_FILES,
+    EntryBatch,
+    EntryRequest,
+    FilePartRequest,
+)
 from topicring.raft.driver.transfer import SnapshotSource
 from topicring.storage.disk import Identity
 from topicring.transport.endpoint import Endpoint
@@ -51,9 +57,18 @@ class LogRouter:
         endpoint.register(SEND_MESSAGE, self._route_envelope)
         endpoint.register(SEND_BULK_MESSAGE, self._route_envelope)
         endpoint.register(CHOOSE_SOURCE, self._route_source_request)
-        endpoint.register(FETCH_TRANSFER_PART, lambda request, sender: self._get_source(request, sender).serve_part(request))
-        endpoint.register(LIST_FILES, lambda request, sender: self._get_source(request, sender).list_files(request))
-        endpoint.register(FETCH_FILE_PART, lambda request, sender: self._get_source(request, sender).serve_files(request))
+        endpoint.register(
+            FETCH_TRANSFER_PART,
+            lambda request, sender: self._get_source(request, sender).serve_part(request),
+        )
+        endpoint.register(
+            LIST_FILES,
+            lambda request, sender: self._get_source(request, sender).list_files(request),
+        )
+        endpoint.register(
+            FETCH_FILE_PART,
+            lambda request, sender: self._get_source(request, sender).serve_files(request),
+        )
         endpoint.register(FETCH_ENTRIES, self._route_entry_request)
         endpoint.register(END_TRANSFER, self._route_end_of_transfer)
         endpoint.register(POLL_VOTER, lambda ids, _: self._get_receiver(*ids).handle_poll())
@@ -84,7 +99,9 @@ class LogRouter:
         source.check_receiver(sender.peer)
         return source
 
-    def _route_entry_request(self, request: EntryRequest, _: Sender) -> Awaitable[EntryBatch | None]:
+    def _route_entry_request(
+        self, request: EntryRequest, _: Sender
+    ) -> Awaitable[EntryBatch | None]:
         receiver = self._get_receiver(request.group_id, request.receiver_id)
         return receiver.entry_source.serve_entries(request)
 

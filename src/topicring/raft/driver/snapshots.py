@@ -30,7 +30,7 @@ _SCRUB_PERIOD = 60.0
 _MIN_SCRUB_BYTES = 8 << 20
 _SCRUB_SHARE = _SCRUB_PERIOD / (6 * 3600)
 _DAMAGE_CHECK_PERIOD = 1.0
-_REPAIR_RETRY_DELAY = 10.0
+_REPAIR_RETRY_DELAY = 20.0
 _REPAIR_APPLY_TIMEOUT = 10.0
 
 
@@ -152,9 +152,9 @@ class SnapshotManager:
             self._schedule.postpone(self._runtime.get_time())
         finally:
             self._finished_count += 1
+            self._checkpoint_finished.notify_satisfied()
         del captured
         await self._disk.free_files()
-        self._checkpoint_finished.notify_satisfied()
 
     async def _persist_applied_state(self) -> Snapshot:
         """Return a snapshot whose later entries are still in memory."""
@@ -205,6 +205,7 @@ class SnapshotManager:
             self._next_damage_check = self._runtime.get_time() + _REPAIR_RETRY_DELAY
         else:
             self.repair_warning.clear()
+            self.downloader.drop_files()
         self._has_damage = False
 
     async def _replace_checkpoint(self) -> None:
@@ -212,6 +213,10 @@ class SnapshotManager:
         local, applier = self._node.local, self._applier
         leadership = local.term, local.leader_id
         if (snapshot := await self.downloader.download_repair(applier.applied_index)) is None:
+            return
+        for _ in range(2):  # The rest of a pass and a whole one: the snapshot reuses own files.
+            await self._disk.verify_replica()
+        if any(file.damage for file in snapshot.files):
             return
         deadline = self._runtime.get_time() + _REPAIR_APPLY_TIMEOUT
         while applier.applied_index < snapshot.point.index:

@@ -20,14 +20,15 @@ from topicring.storage.errors import CorruptDataError
 logger = logging.getLogger(__name__)
 
 
-async def load_replica(disk: Disk, rng: random.Random, convert: Converter | None = None) -> StoredReplica | None:
+async def load_replica(
+    disk: Disk, rng: random.Random, convert: Converter | None = None
+) -> StoredReplica | None:
     """Return the stored replica under the id that it may use; None if it is absent or corrupt."""
     is_upgrade, disk.is_from_release_0_3 = disk.is_from_release_0_3, False
     try:
         stored = await disk.load(convert)
     except CorruptDataError as error:
-        logger.error("quarantining the stored replica, which is corrupt: %s", error)
-        await disk.quarantine()
+        await quarantine_replica(disk, error)
         return None
     if stored is None:
         return None
@@ -41,6 +42,11 @@ async def load_replica(disk: Disk, rng: random.Random, convert: Converter | None
         id_origin=mark.id_origin,
         group_clock_offset=mark.group_clock_offset,
     )
+
+
+async def quarantine_replica(disk: Disk, error: CorruptDataError) -> None:
+    logger.error("quarantining the stored replica, which is corrupt: %s", error)
+    await disk.quarantine()
 
 
 def continue_watermark(

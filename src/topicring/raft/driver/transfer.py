@@ -11,15 +11,12 @@ import asyncio
 import contextlib
 import math
 import threading
-from collections.abc import AsyncIterator, Iterable, Iterator
-
-import msgspec
+from collections.abc import Iterable, Iterator
 
 from topicring.model.errors import InvalidRequestError, OverloadedError, UnavailableError
 from topicring.model.ring import VOTER_COUNT, Member, MemberId, PeerInfo
-from topicring.protocol.method import CallError
+from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.raft_methods import (
-    FETCH_TRANSFER_PART,
     SourceReply,
     SourceRequest,
     TransferPart,
@@ -30,14 +27,16 @@ from topicring.raft.core.leader import Leader
 from topicring.raft.core.node import Node
 from topicring.raft.driver.applier import Applier, CapturedState
 from topicring.raft.driver.file_methods import CHUNKS_LABEL, FileListing, FilePartRequest
-from topicring.raft.driver.parts import MAX_FIRST_STALL_TIMEOUT, MAX_PART_BYTES, compute_stall_timeout
-from topicring.model.versions import PROTOCOL_VERSION_6
-from topicring.storage.errors import CorruptDataError, DiskFailedError, DiskFullError
-from topicring.storage.files import FileRef, FileStore, MemoryFileStore, StoredFile, write_file
+from topicring.raft.driver.parts import (
+    MAX_FIRST_STALL_TIMEOUT,
+    MAX_PART_BYTES,
+    compute_stall_timeout,
+)
 from topicring.runtime.environment import Runtime
 from topicring.storage.chunk_stream import encode_chunks
 from topicring.storage.disk import Disk
-from topicring.transport.endpoint import Endpoint
+from topicring.storage.errors import CorruptDataError, DiskFailedError, DiskFullError
+from topicring.storage.files import FileRef, FileStore, MemoryFileStore, StoredFile, write_file
 
 MAX_TRANSFERS = 8
 # Over all transfers of one source. A stream counts before compression.

@@ -64,9 +64,9 @@ class CapacityService:
         size = replica.machine.estimate_size()
         space = await self._context.disk.measure_space()
         memory_bytes = self._context.runtime.measure_available_memory() - MEMORY_MARGIN_BYTES
-        disk_bytes = space.free_bytes - space.margin_bytes
+        disk_bytes = space.free_bytes + space.old_log_bytes - space.margin_bytes
         return request.added_size.fits_in(
-            memory_bytes - size.memory_bytes, disk_bytes - size.byte_count
+            memory_bytes - size.reserve_memory_bytes, disk_bytes - size.reserve_disk_bytes
         )
 
     async def _handle_poll(self, request: CapacityRequest, _: Sender) -> CapacityReply | Redirect:

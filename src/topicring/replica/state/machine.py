@@ -1,7 +1,7 @@
 """The state machine behind a group's log: the applied state, and the commands still pending."""
 
 import sys
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -23,8 +23,10 @@ from topicring.replica.handoff.transitions import apply_source_step, apply_targe
 from topicring.replica.state.deletions import RecentDeletions, find_affected_names
 from topicring.replica.state.pending import PendingCommands
 from topicring.replica.state.range_state import RangeState
+from topicring.replica.state.snapshot import RangeCapture, open_state
 from topicring.replica.state.takeover import apply_takeover
 from topicring.storage.errors import CorruptDataError
+from topicring.storage.files import Content, FileStore, StoredFile
 
 
 class RangeMachine:
@@ -129,17 +131,21 @@ class RangeMachine:
             return None
 
     def estimate_size(self) -> StateSize:
-        table, history = self.state.table.estimate_sizes(), self.state.history.estimate_bytes()
-        return StateSize(table.encoded_bytes + history[0], table.memory_bytes + history[1])
+        return self.estimate_table_size().add_records(*self.state.history.estimate_bytes())
 
-    def capture_snapshot(self) -> Iterator[bytes]:
-        return self.state.capture_snapshot()
+    def estimate_table_size(self) -> StateSize:
+        sizes = self.state.table.estimate_sizes()
+        merge_sizes = sizes.merge_memory_bytes, sizes.merge_disk_bytes
+        return StateSize(sizes.encoded_bytes, sizes.memory_bytes, sizes.stored_bytes, *merge_sizes)
 
-    def encode_state(self, state: RangeState) -> Iterator[bytes]:
-        return state.capture_snapshot()
+    def list_files(self) -> list[StoredFile]:
+        return [*self.state.history.list_files(), *self.state.table.list_files()]
 
-    def decode_snapshot(self, chunks: Iterable[bytes]) -> RangeState:
-        return RangeState.decode_snapshot(self._manifest, chunks)
+    def capture_state(self, state: RangeState | None = None) -> RangeCapture:
+        return RangeCapture(state or self.state)
+
+    def open_state(self, content: Content, store: FileStore) -> RangeState:
+        return open_state(self._manifest, content, store)
 
     def install_state(self, state: RangeState) -> None:
         self.state = state

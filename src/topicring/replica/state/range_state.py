@@ -1,10 +1,7 @@
-"""The replicated state of one group, and its snapshot format."""
+"""The replicated state of one group."""
 
 import enum
-import itertools
-from collections.abc import Iterable, Iterator
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -12,32 +9,14 @@ from topicring.curve.interval import Interval
 from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest
 from topicring.protocol.commands import Write
-from topicring.protocol.request_records import TimeSpan, group_records
 from topicring.protocol.steps import Handoff, Incoming, Outgoing, SourcePhase
 from topicring.replica.state.history import MAX_RECORD_ROWS, NOT_APPLIED, RequestHistory
-
-_HISTORY_CHUNK_BYTES = 1 << 20
 
 
 class WriteRejection(enum.Enum):
     NOT_WRITABLE = enum.auto()
     EXPIRED = enum.auto()
     RECORD_FULL = enum.auto()
-
-
-class _Header(msgspec.Struct):
-    """The first snapshot chunk. Deduplication records follow it, and then the table."""
-
-    interval: Interval | None
-    generation: int
-    outgoing: Outgoing | None
-    incoming: Incoming | None
-    request_floor: bytes
-    request_count: int
-    evicted_spans: tuple[TimeSpan, ...] = ()
-    written_generation: int | None = None  # Only release 0.5 sets it.
-    recovery_floor: bytes = b""  # Release 0.4 leaves it out.
-    last_write_index: int = 0
 
 
 class RangeState:
@@ -100,57 +79,6 @@ class RangeState:
             outcomes = bytes(write.row_count)
         self.history.record_outcomes(write, outcomes, index)
         return outcomes
-
-    def capture_snapshot(self) -> Iterator[bytes]:
-        history = self.history.capture()
-        header = _Header(
-            self.interval,
-            self.generation,
-            self.outgoing,
-            self.incoming,
-            self.history.floor,
-            history.request_count,
-            self.history.evicted_spans,
-            recovery_floor=self.history.recovery_floor,
-            last_write_index=self.last_write_index,
-        )
-        return itertools.chain(
-            [msgspec.msgpack.encode(header)],
-            map(
-                msgspec.msgpack.encode,
-                group_records(history.export_records(), _HISTORY_CHUNK_BYTES),
-            ),
-            self.table.capture().export_batches(),
-        )
-
-    @classmethod
-    def decode_header(cls, manifest: Manifest, chunks: Iterable[bytes]) -> "RangeState":
-        """Return a state with only the ownership and the handoffs of a snapshot."""
-        state = cls(manifest)
-        if (first := next(iter(chunks), None)) is not None:
-            header = msgspec.msgpack.decode(first, type=_Header)
-            state.interval, state.generation = header.interval, header.generation
-            state.outgoing, state.incoming = header.outgoing, header.incoming
-        return state
-
-    @classmethod
-    def decode_snapshot(cls, manifest: Manifest, chunks: Iterable[bytes]) -> "RangeState":
-        state = cls(manifest)
-        remaining = iter(chunks)
-        if (first := next(remaining, None)) is None:
-            return state
-        header = msgspec.msgpack.decode(first, type=_Header)
-        state.interval, state.generation = header.interval, header.generation
-        state.last_write_index = header.last_write_index
-        state.outgoing, state.incoming = header.outgoing, header.incoming
-        state.history.raise_floor(max(header.recovery_floor, header.request_floor))
-        state.history.lower_floor(header.request_floor)
-        state.history.add_evicted_spans(header.evicted_spans)
-        while state.history.request_count < header.request_count:
-            records = msgspec.msgpack.decode(next(remaining, b""), type=dict[bytes, bytes])
-            state.history.import_records(records)
-        state.table = DescriptorTable.from_batches(manifest, remaining)
-        return state
 
 
 def remove_edge(interval: Interval | None, edge: Interval) -> Interval | None:

@@ -1,7 +1,7 @@
 """A range's state as a checkpoint, and as the stream of chunks that release 0.5 reads and writes.
 
-Both start with a header. In the stream, the deduplication records follow it, and then the rows. In a
-checkpoint, the history's chunks and files come first, and then the table's.
+Both start with a header. In the stream, the deduplication records follow it, and then the rows. In
+a checkpoint, the history's chunks and files come first, and then the table's.
 """
 
 import itertools
@@ -57,7 +57,9 @@ class RangeCapture:
         history, table = self._history.persist(store), self._table.persist(store)
         chunks = list(history.chunks)
         counts = len(chunks), len(history.files)
-        header = msgspec.msgpack.encode(msgspec.structs.replace(self._header, history_counts=counts))
+        header = msgspec.msgpack.encode(
+            msgspec.structs.replace(self._header, history_counts=counts)
+        )
         return Content([header, *chunks, *table.chunks], [*history.files, *table.files])
 
     def export_chunks(self) -> Iterator[bytes]:

@@ -17,13 +17,13 @@ async def test_snapshot_is_installed_after_an_election_only_in_the_same_history(
     forks = mock.Mock(**{"has_recoveries.return_value": has_same_recoveries})
     applier = mock.Mock(**{"machine.estimate_size.return_value": StateSize(0, 0)})
     runtime, writer = mock.AsyncMock(get_time=lambda: 0.0), mock.AsyncMock(corruption=None)
-    disk = mock.AsyncMock(**{"open_spool.return_value": mock.Mock()})
-    manager = SnapshotManager(runtime, disk, node, forks, applier, writer, mock.Mock())
+    disk = mock.AsyncMock(**{"write_files.return_value": ((), ())})
+    manager = SnapshotManager(runtime, disk, node, forks, applier, writer, mock.Mock(), bool)
 
     async def download_during_election(*_):
         node.local.term = 2
         return mock.Mock(**{"point.index": 5})
 
     manager.downloader = mock.AsyncMock(download_snapshot=download_during_election)
-    await manager.run_job()
+    await manager._copy_state()
     assert writer.replace_log.called == (has_same_recoveries and is_accepted_by_log)

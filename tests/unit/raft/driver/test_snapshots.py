@@ -3,25 +3,29 @@ import itertools
 
 import pytest
 
-from tests.support.raft.cluster import run_in_simulation
+from tests.support.raft.cluster import ListMachine, run_in_simulation
 from topicring.raft.driver.transfer import MAX_TRANSFERS
 
-LARGE_COMMAND = bytes(1 << 20)
+_command_numbers = itertools.count()
+
+
+def build_large_command():
+    """Return 1 MiB. Equal commands would share one file."""
+    return next(_command_numbers).to_bytes(1 << 20, "little")
 
 
 @run_in_simulation
-async def test_checkpoints_are_amortised_and_restore_the_state(cluster):
+async def test_checkpoints_bound_the_log_and_restore_the_state(cluster):
     await cluster.found_group(3)
     snapshot_indices = set()
     for _ in range(36):
-        await cluster[1].propose(LARGE_COMMAND)
+        await cluster[1].propose(build_large_command())
         snapshot_indices.add(cluster[2].drive.image.replica.snapshot.point.index)
         await asyncio.sleep(0.05)
-    # The founder's, then one after 4 to 12 MiB, and others after a growth by half or more.
+    # The founder's, and then one after each 4 to 12 MiB.
     indices = sorted(snapshot_indices)[1:]
-    assert len(indices) >= 2 and 4 <= indices[0] - 2 <= 12
-    for earlier, later in itertools.pairwise(indices):
-        assert 1.4 * earlier <= later <= earlier + 1.5 * max(earlier, 8)
+    assert len(indices) >= 2
+    assert all(4 <= later - earlier <= 13 for earlier, later in itertools.pairwise([2, *indices]))
     await cluster[2].restart()
     assert cluster[2].log.applied_index == max(snapshot_indices)
     await cluster.wait_until_converged()
@@ -34,7 +38,7 @@ async def test_restarts_cause_no_checkpoint(cluster):
 
     await cluster.found_group()
     for _ in range(7):
-        await cluster[1].propose(LARGE_COMMAND)
+        await cluster[1].propose(build_large_command())
     await asyncio.sleep(20)
     snapshot_indices = list_snapshot_indices()
     for server in 3 * list(cluster.running):
@@ -48,18 +52,18 @@ async def test_restarts_cause_no_checkpoint(cluster):
 async def test_learner_needs_one_snapshot_during_a_bulk_load(cluster):
     await cluster.found_group(3)
     for _ in range(10):
-        await cluster[1].propose(LARGE_COMMAND)
+        await cluster[1].propose(build_large_command())
     (learner,) = await cluster.add_learners(1)
     learner.drive.mean_latency = 0.2
     snapshot_sizes = []
 
-    def decode_snapshot(chunks):
-        snapshot_sizes.append(len(commands := list(chunks)))
-        return commands
+    def open_state(content, store):
+        snapshot_sizes.append(len(content.files))
+        return ListMachine.open_state(learner.machine, content, store)
 
-    learner.machine.decode_snapshot = decode_snapshot
+    learner.machine.open_state = open_state
     for _ in range(40):
-        await cluster[1].propose(LARGE_COMMAND)
+        await cluster[1].propose(build_large_command())
         await asyncio.sleep(0.02)
     await cluster.wait_until_converged()
     assert len(snapshot_sizes) == 1
@@ -70,7 +74,7 @@ async def test_learner_needs_one_snapshot_during_a_bulk_load(cluster):
 async def test_download_continues_from_the_next_leader(cluster):
     await cluster.found_group()
     for _ in range(10):
-        await cluster[1].propose(LARGE_COMMAND)
+        await cluster[1].propose(build_large_command())
     (learner,) = await cluster.add_learners(1)
     await asyncio.sleep(0.06)
     assert learner.log.applied_index == 0
@@ -89,7 +93,7 @@ async def test_two_hundred_learners_join_at_once(cluster):
 async def test_removed_members_release_their_transfers(cluster):
     await cluster.found_group(3)
     for _ in range(10):
-        await cluster[1].propose(LARGE_COMMAND)
+        await cluster[1].propose(build_large_command())
     voters = cluster[1].log.configuration.members
     learners = await cluster.add_learners(MAX_TRANSFERS)
     await asyncio.sleep(0.1)
@@ -110,7 +114,7 @@ def test_only_a_complete_group_with_queries_paces_transfers(voter_count, read_ra
         await cluster.found_group(voter_count)
         cluster[2].log.read_rate = read_rate
         for _ in range(16):
-            await cluster[1].propose(LARGE_COMMAND)
+            await cluster[1].propose(build_large_command())
         learners = await cluster.add_learners(4)
         await asyncio.sleep(2.0)
         assert any(learner.log.applied_index for learner in learners)

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from tests.support.raft.cluster import Server, run_in_simulation
 from tests.support.simulation.runtime import SimulatedRuntime
 from topicring.model.errors import UnavailableError
-from topicring.protocol.raft_methods import TransferPartRequest
-from topicring.raft.driver.transfer import MAX_PART_BYTES, SnapshotSource, fetch_parts
+from topicring.protocol.raft_methods import FETCH_TRANSFER_PART, TransferPartRequest
+from topicring.raft.driver.parts import MAX_PART_BYTES, PartFetcher
+from topicring.raft.driver.transfer import SnapshotSource
 from topicring.transport.frames import PROTOCOL_VERSION
 
 
@@ -26,8 +27,10 @@ def fetch_snapshot(receiver, leader):
     )
 
     async def collect_parts():
-        runtime = SimulatedRuntime(receiver.process)
-        return [x async for x in fetch_parts(runtime, receiver.endpoint, source, request, 10.0)]
+        fetcher = PartFetcher(SimulatedRuntime(receiver.process), receiver.endpoint, source, 10.0)
+        part = await fetcher.fetch_part(FETCH_TRANSFER_PART, request)
+        assert part.is_last
+        return part
 
     return receiver.process.run(collect_parts())
 

@@ -2,12 +2,14 @@ import asyncio
 import random
 from unittest import mock
 
-from tests.support.raft.cluster import ListMachine, Server, run_in_simulation
+from msgspec.structs import replace
+
+from tests.support.raft.cluster import ListCapture, ListMachine, Server, run_in_simulation
 from tests.support.simulation.interface import Shaper
 from tests.support.simulation.runtime import SimulatedRuntime
-from topicring.model.ring import PeerInfo
 from topicring.raft.driver import download
 from topicring.raft.driver.transfer import SnapshotSource
+from topicring.storage.errors import DiskFullError
 
 STATE_BYTES = 5_500_000
 SLOW_RATE = 150_000
@@ -21,12 +23,16 @@ async def found_loaded_group(cluster):
 
 
 def record_requests():
-    serve_part = SnapshotSource.serve_part
-    return mock.patch.object(SnapshotSource, "serve_part", autospec=True, side_effect=serve_part)
+    serve_files = SnapshotSource.serve_files
+    return mock.patch.object(SnapshotSource, "serve_files", autospec=True, side_effect=serve_files)
 
 
 def list_requests(recorder):
     return [call.args[1] for call in recorder.call_args_list]
+
+
+def count_requested_bytes(recorder):
+    return sum(count for request in list_requests(recorder) for _, _, count in request.spans)
 
 
 async def add_learner(cluster, **interface):
@@ -45,8 +51,7 @@ async def test_slow_link_receives_each_byte_once_despite_an_election(cluster):
         cluster[1].host.power_off()
         await asyncio.sleep(2.0)
         await cluster.wait_until_converged(timeout=1.2 * STATE_BYTES / SLOW_RATE - 27.0)
-    offsets = [request.offset for request in list_requests(recorder)]
-    assert offsets == sorted(set(offsets))
+    assert count_requested_bytes(recorder) < STATE_BYTES + 100
     assert learner.log.download_warning.message is None
 
 
@@ -87,14 +92,16 @@ async def test_transfer_resumes_after_its_connection_breaks(cluster):
         await cluster.wait_until_converged(timeout=40.0)
     requests = list_requests(recorder)
     assert len({request.transfer_id for request in requests}) == 1
-    assert len(requests) == len({request.offset for request in requests}) + 1
+    assert len(requests) == len({request.spans for request in requests}) + 1
 
 
 @run_in_simulation
 async def test_source_is_in_the_same_region_until_it_fails(cluster):
+    get_local_peer = Server.peer.fget
+
     def get_peer(server):
         region = "south" if server.id in (4, 6) else "north"
-        return PeerInfo(f"p{server.id}", f"p{server.id}.invalid:7000", server.host.name, region)
+        return replace(get_local_peer(server), region=region)
 
     with mock.patch.object(Server, "peer", property(get_peer)), record_requests() as recorder:
         await found_loaded_group(cluster)
@@ -139,15 +146,15 @@ async def test_crash_loop_downloads_ever_more_rarely_until_memory_is_added(clust
     await found_loaded_group(cluster)
     crashes = []
 
-    def crash_on_decode(machine, chunks):
-        if commands := list(chunks):
-            crashes.append(len(commands))
+    def crash_on_open(machine, content, store):
+        if content.files:
+            crashes.append(len(content.files))
             cluster[6].process.kill()
-        return commands
+        return []
 
     with (
         mock.patch.object(download, "MIN_RECORDED_MEMORY_BYTES", 0),
-        mock.patch.object(ListMachine, "decode_snapshot", crash_on_decode),
+        mock.patch.object(ListMachine, "open_state", crash_on_open),
     ):
         learner = await add_learner(cluster)
         for _ in range(120):
@@ -173,8 +180,8 @@ async def test_voters_checkpoint_at_different_times(cluster):
 @run_in_simulation
 async def test_idle_member_gives_back_the_space_of_a_state_that_has_shrunk(cluster):
     await cluster.found_group(3)
-    for _ in range(40):
-        await cluster[1].propose(bytes(1 << 20))
+    for number in range(40):
+        await cluster[1].propose(bytes([number]) * (1 << 20))
     await cluster.wait_until_converged()
     await asyncio.sleep(5.0)
     for server in cluster.servers:
@@ -186,13 +193,18 @@ async def test_idle_member_gives_back_the_space_of_a_state_that_has_shrunk(clust
 @run_in_simulation
 async def test_failed_capture_is_not_the_end_of_a_snapshot(cluster):
     await found_loaded_group(cluster)
-    failures, serve_part = [MemoryError()], SnapshotSource.serve_part
+    failures, serve_part, persist = [MemoryError()], SnapshotSource.serve_part, ListCapture.persist
 
-    def capture_snapshot(machine):
-        for index, command in enumerate(list(machine.commands)):
+    def export_chunks(capture):
+        for index, command in enumerate(capture._commands):
             if index == 3 and failures:
                 raise failures.pop()
             yield command
+
+    def persist_on_learner(capture, store):
+        if store is not cluster.servers[-1].disk.files:
+            raise DiskFullError("a source without space for new files serves the stream")
+        return persist(capture, store)
 
     async def lose_error_reply(source, request):
         try:
@@ -201,7 +213,8 @@ async def test_failed_capture_is_not_the_end_of_a_snapshot(cluster):
             return await serve_part(source, request)  # As the receiver does after a reset.
 
     with (
-        mock.patch.object(ListMachine, "capture_snapshot", capture_snapshot),
+        mock.patch.object(ListCapture, "export_chunks", export_chunks),
+        mock.patch.object(ListCapture, "persist", persist_on_learner),
         mock.patch.object(SnapshotSource, "serve_part", lose_error_reply),
     ):
         learner = await add_learner(cluster)
