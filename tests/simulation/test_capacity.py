@@ -31,7 +31,7 @@ def test_voter_installs_a_snapshot_beside_its_old_copy_after_a_power_cut(resourc
     async def cut_power(controller):
         exchange, [group_id] = controller.exchange, controller.get_group_ids()
         leader, node, *others = controller.get_voters(group_id)
-        client, memory_bytes = controller.client, get_size(node).memory_bytes
+        client = controller.client
 
         async def update_until_checkpoints(nodes):
             index = leader.replica.log.last_index + 10
@@ -46,7 +46,7 @@ def test_voter_installs_a_snapshot_beside_its_old_copy_after_a_power_cut(resourc
             await limit_disks([node], 2.9)
         node.kill()
         await update_until_checkpoints([leader, *others])
-        available_memory = int(1.7 * memory_bytes) if resource == "memory" else 1 << 50
+        available_memory = int(1.7 * get_size(leader).memory_bytes) if resource == "memory" else 1 << 50
         for each in (leader, node, *others):
             each.host.power_off()
         for each in (leader, node, *others):

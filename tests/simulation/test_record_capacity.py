@@ -18,7 +18,7 @@ async def test_merge_does_not_begin_without_room_for_the_records(controller):
         )
         await controller.send_write(request, leader)
     for node in targets:
-        node.drive.capacity_bytes = 1_200_000 + 3 * get_size(node).byte_count
+        node.drive.capacity_bytes = 600_000 + 3 * get_size(node).byte_count
     await asyncio.sleep(IDLE_CHECK_PERIOD + 3)
     assert not any(node.replica.space.warning.message for node in targets)
     merge = Merge(targets[0].replica.build_record())

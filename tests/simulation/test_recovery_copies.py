@@ -133,8 +133,8 @@ def test_survivors_restore_the_range_if_its_founder_is_lost_before_they_copy_it(
 def limit_disks(nodes):
     """Leave room to copy the range, but not beside a quarantined copy."""
     for node in nodes:
-        state_bytes = get_replica(node).machine.estimate_size().byte_count
-        node.drive.capacity_bytes = int(2.75 * state_bytes)
+        required_bytes = get_replica(node).machine.estimate_size().required_disk_bytes
+        node.drive.capacity_bytes = int(1.375 * required_bytes)
 
 
 def count_copies(nodes):

@@ -138,9 +138,9 @@ def test_recovery_stops_for_a_returning_peer_that_is_still_reading_its_copy(
 def delay_replica_loads(monkeypatch, delay):
     load = SimulatedDisk.load
 
-    async def load_after_delay(disk):
+    async def load_after_delay(*arguments):
         await asyncio.sleep(delay)
-        return await load(disk)
+        return await load(*arguments)
 
     monkeypatch.setattr(SimulatedDisk, "load", load_after_delay)
 

@@ -31,6 +31,7 @@ async def lose_keys_of_stopped_member(harness, needs_snapshot):
         for node in others:
             log = node.replica.log
             log._log.trim(log._applier.applied_index)
+            await node.process.run(log.request_checkpoint())  # The disk drops the entries too.
     return stale, others, expected_keys
 
 

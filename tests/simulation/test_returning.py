@@ -30,7 +30,7 @@ def get_published_names(controller):
 @contextlib.contextmanager
 def expect_no_copy(nodes):
     identities = [node.stored_identity for node in nodes]
-    with mock.patch.object(download, "fetch_parts", wraps=download.fetch_parts) as fetch:
+    with mock.patch.object(download, "PartFetcher", wraps=download.PartFetcher) as fetch:
         yield
     assert [node.stored_identity for node in nodes] == identities
     copying_names = {call.args[1].local.name for call in fetch.call_args_list}

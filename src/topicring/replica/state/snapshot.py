@@ -4,6 +4,7 @@ Both start with a header. In the stream, the deduplication records follow it, an
 a checkpoint, the history's chunks and files come first, and then the table's.
 """
 
+import copy
 import itertools
 from collections.abc import Iterable, Iterator
 
@@ -44,8 +45,8 @@ class RangeCapture:
         self._header = _Header(
             state.interval,
             state.generation,
-            state.outgoing,
-            state.incoming,
+            copy.deepcopy(state.outgoing),  # Later steps change these two.
+            copy.deepcopy(state.incoming),
             state.history.floor,
             self._history.request_count,
             state.history.evicted_spans,
