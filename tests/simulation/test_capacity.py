@@ -46,7 +46,9 @@ def test_voter_installs_a_snapshot_beside_its_old_copy_after_a_power_cut(resourc
             await limit_disks([node], 2.9)
         node.kill()
         await update_until_checkpoints([leader, *others])
-        available_memory = int(1.7 * get_size(leader).memory_bytes) if resource == "memory" else 1 << 50
+        available_memory = (
+            int(1.7 * get_size(leader).memory_bytes) if resource == "memory" else 1 << 50
+        )
         for each in (leader, node, *others):
             each.host.power_off()
         for each in (leader, node, *others):

@@ -12,12 +12,13 @@ from tests.support.simulation.network import SimulatedNetwork
 from tests.support.simulation.run import run_scenario
 from tests.support.simulation.scenario import build_plain_scenario
 from tests.support.simulation.script import define_script_test, run_script
-from topicring.index.table import DescriptorTable
 from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.model.errors import InvalidRequestError
 from topicring.model.ring import Member
 from topicring.protocol.membership_messages import JoinRequest
 from topicring.protocol.method import NotSentError
+from topicring.protocol.state_size import StateSize
+from topicring.replica.state.machine import RangeMachine
 
 
 def intercept_connections(intercepted_address, handle_attempt):
@@ -96,8 +97,8 @@ async def test_newcomer_leaves_a_range_that_has_outgrown_its_record(controller):
     admit_member = Reconfigurator.admit_member
 
     def grow_and_admit(reconfigurator, request):
-        sizes = 1 << 20, 1 << 60  # On disk and in memory.
-        growth = mock.patch.object(DescriptorTable, "estimate_bytes", return_value=sizes)
+        size = StateSize(1 << 20, 1 << 60)
+        growth = mock.patch.object(RangeMachine, "estimate_table_size", return_value=size)
         patches.enter_context(growth)
         return admit_member(reconfigurator, request)
 

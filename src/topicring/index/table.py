@@ -133,9 +133,6 @@ class DescriptorTable:
     def list_files(self) -> list[StoredFile]:
         return [file for segment in self._segments if (file := segment.cold.file)]
 
-    def list_files(self) -> list[StoredFile]:
-        return [segment.cold.file for segment in self._segments if segment.cold.file]
-
     def estimate_sizes(self) -> TableSizes:
         buffer = self._buffer
         buffered_bytes = buffer.byte_count * len(buffer.live_rows) // max(buffer.row_count, 1)

@@ -8,9 +8,12 @@ import contextlib
 import functools
 import math
 import random
+import re
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from urllib.parse import quote, unquote
+
+import xxhash
 
 from tests.support.simulation.file_system import File, SimulatedCrash, SimulatedFileSystem
 from topicring.storage.data_directory import DataDirectory
@@ -125,6 +128,19 @@ class Drive:
     @property
     def has_replica(self):
         return bool(self._list_copies("replica"))
+
+    @property
+    def has_damaged_file(self):
+        """Whether an immutable file of the replica is unreadable, or differs from its name."""
+        return any(
+            node.is_unreadable or not path.endswith(f"{xxhash.xxh3_128_hexdigest(node.data)}.file")
+            for path, node in self.list_files()
+        )
+
+    def list_files(self):
+        """Return the path and the node of each immutable file of the replica."""
+        nodes = self.file_system.walk_nodes()
+        return [each for each in nodes if re.fullmatch(r"/replica-\d+/.*\.file", each[0])]
 
     @property
     def is_failing(self):

@@ -248,6 +248,10 @@ class SimulatedFileSystem:
         self.find_node(path).edit()[bit_index // 8] ^= 1 << bit_index % 8
         self.version += 1
 
+    def truncate_file(self, path, byte_count):
+        del self.find_node(path).edit()[byte_count:]
+        self.version += 1
+
     def find_node(self, path):
         node = self.root
         for name in path.split("/")[1:]:

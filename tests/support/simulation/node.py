@@ -7,6 +7,7 @@ from tests.support.simulation.disk import Drive, SimulatedDisk
 from tests.support.simulation.loop import ProcessKilledError
 from tests.support.simulation.network import SimulatedNetwork
 from tests.support.simulation.runtime import SimulatedRuntime
+from tests.support.simulation.small_files import MISS_RATE
 from topicring.model.errors import UnavailableError
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import PeerInfo
@@ -93,6 +94,7 @@ class Node:
             return
         self.seeds = exchange.choose_seeds(self)
         logger.info("start %s at %s on %s", self.label, self.address, self.host.name)
+        self.drive.file_system.miss_rate = MISS_RATE * exchange.scenario.has_small_files
         self.process = self.host.start_process(self.label)
         self.process.exit_callbacks.append(self._clear_peer)
         self.network = SimulatedNetwork(

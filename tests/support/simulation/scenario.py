@@ -34,6 +34,7 @@ class Scenario:
     uniform_fraction: float = 0.0  # Of the vectors. The others are skewed.
     metadata_bytes: int = 0  # Added to each row.
     is_metadata_compressible: bool = False
+    has_small_files: bool = False  # See small_files.py.
     no_vote_fraction: float = 0.0  # Of the peers.
     trusted_fraction: float = 0.0  # Of the peers, which run with `--trust-disk`.
     has_cut_off_operator: bool = False  # Runs each `recover` that needs no grant.
@@ -79,11 +80,19 @@ def generate_scenario(seed, extra_faults=(), **overrides):
     if "faults" in overrides:
         scenario = replace(scenario, isolated_faults=(), recovery_fault=None)
     else:
-        scenario = _draw_operators(_draw_constraints(scenario, rng))
+        scenario = _draw_storage(_draw_operators(_draw_constraints(scenario, rng)))
     scenario = replace(scenario, **overrides)
     if scenario.recovery_fault:  # It restores any disk, or lets peers return that were given up.
         scenario = replace(scenario, trusted_fraction=0.0)
     return replace(scenario, faults=(*scenario.faults, *extra_faults))
+
+
+def _draw_storage(scenario):
+    rng = random.Random(f"{scenario.seed}/storage")
+    if scenario.metadata_bytes or rng.random() < 0.5:
+        return scenario
+    faults = ("file_damage",) * rng.choice((0, 2))
+    return replace(scenario, has_small_files=True, faults=scenario.faults + faults)
 
 
 def _draw_operators(scenario):

@@ -23,5 +23,6 @@ HANDOFF_FAULTS = ("crash", "crash", "pause", "partition", "wipe")
 STEP_DISK_FAULTS = ("power_loss", "blackout_and_wipe", "rollback", "old_backup", "move", "clone")
 
 # TLS never drops, repeats or reorders a frame of an open connection, and peers rely on that.
-_OPTIONAL_FAULTS = ("unreliable_frames", "excess_damage")
+# A seed adds "file_damage" only if it has small files.
+_OPTIONAL_FAULTS = ("unreliable_frames", "excess_damage", "file_damage")
 DEFAULT_FAULTS = tuple(name for name in FAULT_NAMES if name not in _OPTIONAL_FAULTS)

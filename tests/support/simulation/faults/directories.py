@@ -1,5 +1,6 @@
 """Faults of data directories: lost, corrupt, old, moved, cloned, failing and slow."""
 
+import asyncio
 import contextlib
 import functools
 
@@ -40,6 +41,35 @@ async def corrupt_disk(injector, nodes):
     if _kill_for_damage(injector, "corruption", nodes[:1]):
         nodes[0].drive.corrupt()
         await injector.restart_later(nodes[:1])
+
+
+def _flip_bit(file_system, path, rng):
+    file_system.flip_bit(path, rng.randrange(8 * len(file_system.find_node(path).data)))
+
+
+def _shorten_file(file_system, path, rng):
+    file_system.truncate_file(path, rng.randrange(1, len(file_system.find_node(path).data)))
+
+
+def _make_unreadable(file_system, path, rng):
+    file_system.find_node(path).is_unreadable = True
+
+
+FILE_DAMAGES = {"flipped bit": _flip_bit, "short": _shorten_file, "unreadable": _make_unreadable}
+
+
+async def damage_file(injector, nodes):
+    """Damage a file of a node, which may be running. It counts until the node has repaired it."""
+    node, drive, rng = nodes[0], nodes[0].drive, injector.rng
+    if drive.has_damaged_file or not (paths := [path for path, _ in drive.list_files()]):
+        return
+    if damages := injector.model.admit_damage([node], is_lasting=True):
+        injector.record_fault("file_damage", [node])
+        drive.loss_time = injector.exchange.scheduler.now
+        rng.choice([_flip_bit, _flip_bit, _shorten_file])(drive.file_system, rng.choice(paths), rng)
+        while node.drive.has_damaged_file and injector.exchange.nodes.get(node.label) is node:
+            await asyncio.sleep(1.0)
+        injector.model.end_damage(damages[0])
 
 
 async def roll_back_disks(injector, nodes):
@@ -187,6 +217,7 @@ FAULTS = {
     "wipe_and_reboot": wipe_and_reboot,
     "blackout_and_wipe": wipe_in_blackout,
     "corruption": corrupt_disk,
+    "file_damage": damage_file,
     "rollback": roll_back_disks,
     "old_backup": restore_old_backup,
     "move": move_directory,

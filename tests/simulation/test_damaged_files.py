@@ -1,0 +1,102 @@
+"""A damaged file never reaches an answer, and is repaired from another member."""
+
+import asyncio
+import math
+
+import pytest
+
+from tests.support.simulation.faults.directories import FILE_DAMAGES
+from tests.support.simulation.script import run_script
+
+OPTIONS = {"initial_row_count": 2000, "request_rate": 10.0, "has_small_files": True}
+
+
+async def list_segment_paths(node):
+    await node.process.run(node.replica.log.request_checkpoint())
+    names = {file.ref.name for file in node.replica.state.table.list_files()}
+    return sorted(path for path in node.drive.image.tree if path.rpartition("/")[2] in names)
+
+
+async def damage_files(controller, node, damage="flipped bit"):
+    rng = controller.exchange.scheduler.create_rng("damage")
+    for path in await list_segment_paths(node):
+        FILE_DAMAGES[damage](node.drive.file_system, path, rng)
+    assert node.drive.image.is_corrupt or damage == "unreadable"
+
+
+async def wait_for_repair(controller, nodes):
+    await controller.exchange.wait_until(
+        lambda: all(node.is_ready and not node.drive.has_damaged_file for node in nodes)
+    )
+
+
+@pytest.mark.parametrize("damage", FILE_DAMAGES)
+@pytest.mark.parametrize("voter_index", [0, 1], ids=["leader", "follower"])
+def test_running_member_repairs_its_files_and_keeps_its_id(damage, voter_index):
+    async def damage_voter(controller):
+        node = controller.get_voters(controller.get_group_ids()[0])[voter_index]
+        await asyncio.sleep(20)
+        identity = node.replica.identity
+        await damage_files(controller, node, damage)
+        await wait_for_repair(controller, [node])
+        assert node.replica.identity == identity and not node.drive.image.quarantined
+
+    run_script(damage_voter, [5], **OPTIONS)
+
+
+def test_identical_file_is_repaired_without_loading_the_replica_again():
+    async def damage_copied_file(controller):
+        node = controller.exchange.add_node()
+        await controller.exchange.wait_until(lambda: node.is_ready)
+        for other in controller.exchange.nodes.values():
+            await list_segment_paths(other)
+        replica = node.replica
+        await damage_files(controller, node)
+        await wait_for_repair(controller, [node])
+        assert node.replica is replica
+
+    run_script(damage_copied_file, [5], **OPTIONS | {"request_rate": 0.0})
+
+
+def test_members_with_damage_repair_themselves_from_the_only_intact_one():
+    async def damage_most_voters(controller):
+        nodes = controller.get_voters(controller.get_group_ids()[0])[:4]
+        await asyncio.sleep(20)
+        for node in nodes:
+            await damage_files(controller, node)
+        await wait_for_repair(controller, nodes)
+
+    run_script(damage_most_voters, [5], **OPTIONS)
+
+
+def test_damaged_copy_stays_until_there_is_space_for_its_repair():
+    async def damage_full_disk(controller):
+        node = controller.get_voters(controller.get_group_ids()[0])[1]
+        await damage_files(controller, node)
+        paths = set(node.drive.image.tree)
+        for other in controller.exchange.nodes.values():
+            other.drive.capacity_bytes = other.drive.image.count_bytes() + 20_000
+        await controller.exchange.wait_until(
+            lambda: "damaged_copy" in node.peer.get_status().faults
+        )
+        assert paths <= set(node.drive.image.tree)
+        for other in controller.exchange.nodes.values():
+            other.drive.capacity_bytes = math.inf
+        await wait_for_repair(controller, [node])
+        assert "damaged_copy" not in node.peer.get_status().faults
+
+    run_script(damage_full_disk, [3], **OPTIONS | {"request_rate": 0.0})
+
+
+def test_damaged_hot_part_is_quarantined_at_a_start():
+    async def damage_stopped_member(controller):
+        node = controller.get_voters(controller.get_group_ids()[0])[1]
+        [path, *_] = await list_segment_paths(node)
+        node.kill()
+        file_system = node.drive.file_system
+        file_system.flip_bit(path, 8 * len(file_system.find_node(path).data) - 300)
+        node.start()
+        await wait_for_repair(controller, [node])
+        assert node.drive.image.quarantined
+
+    run_script(damage_stopped_member, [5], **OPTIONS | {"request_rate": 0.0})

@@ -1,0 +1,23 @@
+"""Scales the storage thresholds down, so that a short run has many files and checkpoints."""
+
+import contextlib
+from unittest import mock
+
+from tests.support.segment_files import use_small_segments
+from topicring.raft.core import tracker
+from topicring.raft.driver import checkpoints, download, driver
+
+MISS_RATE = 0.3
+
+
+@contextlib.contextmanager
+def use_small_files():
+    with (
+        use_small_segments(),
+        mock.patch.object(checkpoints, "MIN_CHECKPOINT_COST", 48 << 10),
+        mock.patch.object(download, "_MIN_RESUMED_BYTES", 32 << 10),
+        mock.patch.object(driver, "_FOLLOWER_RETENTION_BYTES", 16 << 10),
+        mock.patch.object(tracker, "_REACHABLE_RETENTION_BYTES", 256 << 10),
+        mock.patch.object(tracker, "_UNREACHABLE_RETENTION_BYTES", 2 << 10),
+    ):
+        yield
