@@ -61,7 +61,7 @@ def test_voter_installs_a_snapshot_beside_its_old_copy_after_a_power_cut(resourc
     run_script(cut_power, (5,), **OPTIONS)
 
 
-@define_script_test(3, **OPTIONS, is_metadata_compressible=True)
+@define_script_test(3, **OPTIONS, is_metadata_compressible=True, has_small_files=True)
 async def test_compressible_range_fits_an_empty_disk_of_the_same_size(controller):
     exchange = controller.exchange
     await limit_disks(exchange.nodes.values(), 1.7)

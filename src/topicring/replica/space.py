@@ -156,9 +156,9 @@ class SpaceMonitor:
         self._log.record_space(space)
         self._bytes_until_check = space.margin_bytes // _CHECKS_PER_MARGIN
         size = self._machine.estimate_size()
-        reserve_bytes = size.reserve_disk_bytes + space.margin_bytes
-        spare_disk_bytes = (
-            space.free_bytes + space.checkpoint_bytes + space.old_log_bytes - reserve_bytes
+        reserve_bytes, spare_disk_bytes = (
+            space.count_reserve_bytes(size),
+            space.count_spare_bytes(size),
         )
         if spare_disk_bytes >= 0:
             self.warning.clear()

@@ -224,7 +224,7 @@ class Doctor:
         sync = Finding("disk sync", "ok", f"a synced write takes {1000 * duration:.1f} ms")
         if duration > _SLOW_SYNC_DURATION:
             sync = Finding(sync.check, "warning", f"{sync.detail}; {remedy}")
-        reserve_bytes = self._estimate_size().reserve_disk_bytes + space.margin_bytes
+        reserve_bytes = space.count_reserve_bytes(self._estimate_size())
         return [sync, _evaluate_space("disk space", space.free_bytes, reserve_bytes, "--max-disk")]
 
     def _check_memory(self) -> Finding:

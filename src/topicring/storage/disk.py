@@ -9,6 +9,7 @@ import msgspec
 
 from topicring.model.ring import GroupId, MemberId, RingId
 from topicring.protocol.raft_state import Entry, HardState, IdOrigin, Position, SnapshotPoint
+from topicring.protocol.state_size import StateSize
 from topicring.storage.files import Content, FileStore, StoredFile
 
 T = TypeVar("T")
@@ -65,6 +66,16 @@ class DiskSpace:
     @property
     def margin_bytes(self) -> int:
         return get_margin_bytes(self.total_bytes)
+
+    def count_reserve_bytes(self, size: StateSize) -> int:
+        """Return what must stay free for a replica of `size`. Its log may be more compact."""
+        growth_bytes = max(0, size.snapshot_bytes - self.replica_bytes)
+        return growth_bytes + size.reserve_disk_bytes + self.margin_bytes
+
+    def count_spare_bytes(self, size: StateSize) -> int:
+        """Return the space beyond the reserve. New files use the reserve, and old logs give way."""
+        temporary_bytes = self.checkpoint_bytes + self.old_log_bytes
+        return self.free_bytes + temporary_bytes - self.count_reserve_bytes(size)
 
 
 def get_margin_bytes(total_bytes: int) -> int:

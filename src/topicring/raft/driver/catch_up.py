@@ -38,11 +38,9 @@ class EntrySource:
         """Keep what a member lacks while that is smaller than a copy, and uses no reserve."""
         size, leader = self._applier.machine.estimate_size(), self._node.leader
         spare_bytes = min(int(_SPARE_LOG_SHARE * size.snapshot_bytes), _MAX_SPARE_LOG_BYTES)
-        free_bytes = space.free_bytes + space.old_log_bytes
-        free_bytes -= size.reserve_disk_bytes + space.margin_bytes
         followers = leader.tracker.followers.values() if leader else ()
         needed_index = min((follower.synced_index for follower in followers), default=None)
-        max_bytes = min(size.snapshot_bytes, free_bytes // 2)
+        max_bytes = min(size.snapshot_bytes, space.count_spare_bytes(size) // 2)
         self._disk.limit_old_logs(min(spare_bytes, max_bytes), max_bytes, needed_index)
 
     async def serve_entries(self, request: EntryRequest) -> EntryBatch | None:

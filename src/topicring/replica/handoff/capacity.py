@@ -64,10 +64,8 @@ class CapacityService:
         size = replica.machine.estimate_size()
         space = await self._context.disk.measure_space()
         memory_bytes = self._context.runtime.measure_available_memory() - MEMORY_MARGIN_BYTES
-        disk_bytes = space.free_bytes + space.old_log_bytes - space.margin_bytes
-        return request.added_size.fits_in(
-            memory_bytes - size.reserve_memory_bytes, disk_bytes - size.reserve_disk_bytes
-        )
+        memory_bytes -= size.reserve_memory_bytes
+        return request.added_size.fits_in(memory_bytes, space.count_spare_bytes(size))
 
     async def _handle_poll(self, request: CapacityRequest, _: Sender) -> CapacityReply | Redirect:
         replica = self._service.get_replica(request.group_id)
