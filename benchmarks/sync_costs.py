@@ -64,7 +64,7 @@ def measure_sync(cluster, label, arguments, expected_counts):
     while process.status() != psutil.STATUS_ZOMBIE:
         peak_bytes = max(peak_bytes, process.memory_info().rss)
         time.sleep(0.01)
-    duration, client_cpu = time.perf_counter() - start_time, sum(process.cpu_times()[:2])
+    duration, client_cpu = time.perf_counter() - start_time, sum(process.cpu_times()[:4])
     report = json.loads(process.communicate()[0])
     if (counts := (report["registered"], report["deleted"])) != expected_counts:
         raise SystemExit(f"expected {expected_counts} registrations and deletions, got {counts}")

@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 
 from topicring.files.formats import ReadOptions
 from topicring.files.reader import DescriptorReader
-from topicring.files.rows import RowTable
+from topicring.files.rows import RowTable, encode_rows
 from topicring.model import api
 
 
@@ -33,7 +33,7 @@ def create_reader(content, file_format="csv", **options):
 def read_rows(*arguments, **options):
     with RowTable() as table:
         for batch in create_reader(*arguments, **options).read_batches():
-            table.append_rows(batch)
+            table.append_rows(encode_rows(batch))
         rows = table.read_rows(table.find_distinct_rows())
         return [(row.source, row.vector, json.loads(row.metadata)) for row in rows]
 

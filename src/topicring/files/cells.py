@@ -1,5 +1,6 @@
 """Conversion of one row's cells, from any format, to the fields of a descriptor."""
 
+import operator
 import reprlib
 from collections.abc import Sequence
 from typing import Any
@@ -62,7 +63,7 @@ class CellParser:
         if len(layout.vector) == 1:
             (index,) = layout.vector
             return self._parse_list(cells[index], row_number, layout.names[index])
-        values = [cells[index] for index in layout.vector]
+        values = list(operator.itemgetter(*layout.vector)(cells))
         if self._text_cells:
             if vector := self._numbers.parse_plain_numbers(values):
                 return vector

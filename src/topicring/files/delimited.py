@@ -6,7 +6,7 @@ import csv
 import itertools
 import re
 import reprlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from topicring.files.columns import Layout, Record, normalize_name
@@ -64,17 +64,28 @@ class DelimitedReader(TextRecordReader):
         self._skip_title_rows(header, layout)
         if header.delimiter == ";":
             self.conventional_decimal_separator = ","
-        body_lines = itertools.chain(first_lines[header.line_count :], lines)
-        header_line = first_lines[header.line_count - 1]
-        is_marked = is_marked_export(header_line)
-        decoder = self._select_decoder(is_marked)
-        self.text_cells = TextCellDecoder(
-            decoder, header_line, header.delimiter, layout, self._options
+        self._header, self._layout = header, layout
+        self._header_line = first_lines[header.line_count - 1]
+        decoder = self._select_decoder(is_marked_export(self._header_line))
+        self._decoder = decoder or CSV_DECODER
+        self.text_cells = self._cell_decoder = TextCellDecoder(
+            decoder, self._header_line, header.delimiter, layout, self._options
         )
-        rows = _split_rows(body_lines, header, decoder or CSV_DECODER)
-        if layout.id_and_publisher and not is_marked:
-            rows = self._detect_unmarked_export(rows, header_line, layout)
-        return self._read_body(rows, header, layout, self.text_cells)
+        # A block that ends in an escaped line break would pass for a complete one.
+        self.can_take_blocks = not self._decoder.has_backslash_escapes
+        self.row_number, self.line_number = header.row_number, header.line_count
+        self.return_block(first_lines[header.line_count :])
+        return self.read_block(self._read_lines())
+
+    def read_block(self, lines: Iterable[str]) -> Iterator[Record]:
+        csv.field_size_limit(MAX_LINE_LENGTH)
+        rows = _split_rows(lines, self._header, self._decoder)
+        if self._layout.id_and_publisher and not is_marked_export(self._header_line):
+            rows = self._detect_unmarked_export(rows, self._header_line, self._layout)
+        return self._read_body(rows, self._header, self._layout, self._cell_decoder)
+
+    def _has_open_cell(self, text: str) -> bool:
+        return self._decoder.has_quoting and text.count('"') % 2 == 1
 
     def _select_decoder(self, is_marked_export: bool) -> Decoder | None:
         dialect = self._options.dialect
@@ -134,14 +145,14 @@ class DelimitedReader(TextRecordReader):
     def _read_body(
         self, rows: Iterator[_SplitRow], header: _Header, layout: Layout, decoder: TextCellDecoder
     ) -> Iterator[Record]:
-        row_number, column_count = header.row_number, len(header.names)
+        column_count = len(header.names)
         last_rows: collections.deque[list[str]] = collections.deque(maxlen=_REFERENCE_ROW_COUNT)
         cells: list[str] = []
-        line_number = header.line_count
         record_index = header.names.index(RECORD_NAME) if RECORD_NAME in header.names else None
         try:
-            for row_number, (cells, row_text, span) in enumerate(rows, header.row_number + 1):
-                line_number += span
+            for cells, row_text, span in rows:
+                row_number = self.row_number = self.row_number + 1
+                self.line_number += span
                 if record_index is not None and len(cells) == column_count and cells[record_index]:
                     self._add_export_record(cells[record_index].strip())
                     cells[record_index] = ""
@@ -152,7 +163,7 @@ class DelimitedReader(TextRecordReader):
                     decoder.may_join_rows()
                     or self._count_quoted_vectors(cells, header.delimiter, layout) > 1
                 ):
-                    reason = _describe_merge(line_number, span)
+                    reason = _describe_merge(self.line_number, span)
                     yield row_number, None, f"{reason}; {_QUOTING_REMEDY}"
                 elif len(cells) != column_count:
                     reason = _describe_cell_count(cells, header.names)
@@ -163,16 +174,16 @@ class DelimitedReader(TextRecordReader):
                     last_rows.append(cells)
                     yield row_number, layout, cells
         except _SplitError as error:
-            decoder.set_row(row_number + 1, (), error.row_text)
+            decoder.set_row(self.row_number + 1, (), error.row_text)
             raise InvalidFileError(
-                f"row {row_number + 1}: {error}; a quotation mark is unbalanced, or the file is "
-                f"truncated{_format_dialect_hint(error.row_text)}"
+                f"row {self.row_number + 1}: {error}; a quotation mark is unbalanced, or the file "
+                f"is truncated{_format_dialect_hint(error.row_text)}"
             ) from None
         self.may_end_mid_row = not self._has_final_line_break
         ends_in_row = self.may_end_mid_row and last_rows and last_rows[-1] is cells
         if ends_in_row and (number := _find_truncated_coordinate(last_rows, layout)):
             reason = f"the last number, {number!r}, has fewer digits than the others"
-            yield row_number, None, f"{reason}; if it is complete, add a line break after it"
+            yield self.row_number, None, f"{reason}; if it is complete, add a line break after it"
 
     def _has_vector(self, cells: list[str], layout: Layout) -> bool:
         if layout.text_fields:  # Without vectors, only an address tells a row from prose.
@@ -196,7 +207,7 @@ class DelimitedReader(TextRecordReader):
         return sum(self._has_vector(line, layout) for line in lines)
 
 
-def _split_rows(lines: Iterator[str], header: _Header, decoder: Decoder) -> Iterator[_SplitRow]:
+def _split_rows(lines: Iterable[str], header: _Header, decoder: Decoder) -> Iterator[_SplitRow]:
     lines, raw_lines = itertools.tee(lines)
     rows = decoder.split_rows(lines, header.delimiter, has_spaced_delimiter(header.names))
     line_count = 0

@@ -14,6 +14,7 @@ from topicring.client.threads import run_concurrently
 from topicring.files.field_removal import FieldRemovals, fetch_metadata, has_values
 from topicring.files.formats import InvalidFileError, ProgressCallback, ignore_progress
 from topicring.files.limits import NO_LIMITS, WriteLimits
+from topicring.files.parallel import read_encoded_rows
 from topicring.files.published import BackgroundListing
 from topicring.files.reader import DescriptorReader
 from topicring.files.rows import NO_MATCH, Indices, Row, RowTable, unpack_vector
@@ -48,7 +49,7 @@ def import_file(
     removals = FieldRemovals(removable_fields)
     with RowTable() as rows:
         with contextlib.closing(_Comparison(client, reader, rows, removals, limits)) as comparison:
-            for batch in reader.read_batches(on_progress):
+            for batch in read_encoded_rows(reader, on_progress):
                 rows.append_rows(batch)
                 comparison.prefetch_descriptors()
             if reader.records.may_be_failed_export:

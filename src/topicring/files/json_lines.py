@@ -2,7 +2,7 @@
 
 import functools
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
@@ -16,14 +16,19 @@ from topicring.model.json_text import decode_object
 
 
 class JsonLinesReader(TextRecordReader):
+    _is_marked: bool | None = None
+
     def read_records(self) -> Iterator[Record]:
+        return self.read_block(self._read_lines())
+
+    def read_block(self, lines: Iterable[str]) -> Iterator[Record]:
         resolve_layout = functools.lru_cache(maxsize=256)(self._resolve_layout)
-        is_marked = None
-        for row_number, line in enumerate(self._read_lines(), 1):
+        for line in lines:
+            row_number = self.row_number = self.row_number + 1
             if line.isspace():
                 continue
-            if is_marked is None:
-                is_marked = is_marked_export(line)
+            if self._is_marked is None:
+                self._is_marked = is_marked_export(line)
             try:
                 fields = decode_object(line)
                 if RECORD_NAME in fields:
@@ -36,7 +41,11 @@ class JsonLinesReader(TextRecordReader):
             except InvalidFileError as error:
                 yield row_number, None, str(error)
             else:
-                if layout.id_and_publisher and not is_marked and get_exported_id(layout, cells):
+                if (
+                    layout.id_and_publisher
+                    and not self._is_marked
+                    and get_exported_id(layout, cells)
+                ):
                     self._accept_unmarked_export()
                 yield row_number, layout, cells
 

@@ -6,7 +6,7 @@ compared. Each step reads one partition of its temporary arrays at a time.
 """
 
 import itertools
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +16,15 @@ from topicring.client.sync_client import Client
 from topicring.curve.interval import CURVE_BYTES, KEY_BYTES
 from topicring.files.coverage import Coverage
 from topicring.files.formats import ProgressCallback
-from topicring.files.rows import ROW_ENTRY, Indices, Row, RowFile, RowTable, convert_published_row
+from topicring.files.rows import (
+    ROW_ENTRY,
+    EncodedRows,
+    Indices,
+    RowFile,
+    RowTable,
+    convert_published_row,
+    encode_rows,
+)
 from topicring.files.spilling import Entries, SpilledArray, count_partitions
 from topicring.model import api, error_texts
 from topicring.model.errors import InvalidRequestError, UnavailableError
@@ -62,7 +70,7 @@ class RowMatcher:
     def row_count(self) -> int:
         return len(self._rows)
 
-    def append_rows(self, rows: Sequence[Row]) -> None:
+    def append_rows(self, rows: EncodedRows) -> None:
         if len(entries := self.file.append_rows(rows)):
             self._rows.append_entries(entries)
             self.last_location = int(entries["location"][-1])
@@ -128,7 +136,9 @@ class RowMatcher:
     ) -> None:
         rows, row_count = map(convert_published_row, descriptors), 0
         while batch := list(itertools.islice(rows, _BATCH_ROW_COUNT)):
-            entries = _build_source_entries(self.file.append_rows(batch), "is_published")
+            entries = _build_source_entries(
+                self.file.append_rows(encode_rows(batch)), "is_published"
+            )
             if coverage.has_missing_ranges:
                 key_data = bytes.fromhex("".join(row.id or "" for row in batch))
                 keys = np.frombuffer(key_data, KEY_STRING)

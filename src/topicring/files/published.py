@@ -8,7 +8,7 @@ from typing import Self
 
 from topicring.client.sync_client import Client
 from topicring.files.formats import ProgressCallback
-from topicring.files.rows import RowTable, convert_published_row
+from topicring.files.rows import RowTable, convert_published_row, encode_rows
 
 _BATCH_ROW_COUNT = 500
 _PROGRESS_INTERVAL = 0.1
@@ -60,7 +60,7 @@ class BackgroundListing:
             descriptors = client.list_descriptors(publisher=self.publisher, durable=self.is_durable)
             while batch := list(itertools.islice(descriptors, _BATCH_ROW_COUNT)):
                 self.field_names.update(*[item.metadata for item in batch])
-                rows = list(map(convert_published_row, batch))
+                rows = encode_rows(list(map(convert_published_row, batch)))
                 with self._close_lock:
                     self._table.append_rows(rows)
         except Exception as error:

@@ -3,8 +3,9 @@
 import itertools
 import struct
 from collections.abc import Iterable, Iterator, Sequence
-from typing import BinaryIO, NamedTuple, cast
+from typing import BinaryIO, cast
 
+import msgspec
 import numpy as np
 
 from topicring.client.sync_client import Client
@@ -24,10 +25,10 @@ from topicring.files.json_lines import JsonLinesReader
 from topicring.files.numbers import NumberParser
 from topicring.files.publishers import PublisherResolver, get_exported_id
 from topicring.files.records import RecordReader
-from topicring.files.rows import Row, pack_vectors
+from topicring.files.rows import Row, compute_identities, pack_vectors
 from topicring.files.text_vectors import TextVectors
 from topicring.model import api
-from topicring.model.descriptor import EMPTY_METADATA, compute_digests
+from topicring.model.descriptor import EMPTY_METADATA
 from topicring.model.encoder import compute_encoder_digest, compute_text_digest, format_topic_space
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Metric
@@ -40,7 +41,7 @@ MAX_REPORTED_ROWS = 20
 _VALIDATION_ROW_COUNT = 500
 
 
-class _ParsedRow(NamedTuple):
+class _ParsedRow(msgspec.Struct, gc=False):
     row: Row  # Without its vector.
     layout: Layout
     coordinates: list[float]  # Unchecked. Empty if the row has a text.
@@ -85,6 +86,10 @@ class DescriptorReader:
         }
         self._errors: list[tuple[int, str]] = []
 
+    def __getstate__(self) -> dict[str, object]:
+        """Return all that `read_block` depends on, without the counts to which it adds."""
+        return vars(self) | {"row_count": 0, "truncated_row_count": 0}
+
     @property
     def ignored_columns(self) -> list[str]:
         is_restore = self.publishers.keeps_publishers and self.publishers.exported_publishers
@@ -107,41 +112,58 @@ class DescriptorReader:
 
         Some checks need the whole file: publish nothing before the iteration has ended.
         """
+        return self._validate_batches(self._parse_file(), on_progress)
+
+    def read_block(self, records: Iterable[Record]) -> list[Row]:
+        """Return the rows of `records`, or raise InvalidFileError. Call it only on a copy."""
+        batches = self._validate_batches(self._parse_batches(records), None)
+        rows = list(itertools.chain.from_iterable(batches))
+        if self._errors:
+            raise self._build_error()
+        return rows
+
+    def read_texts(self) -> Iterator[str]:
+        """Like `read_batches`, but yield only each row's text."""
+        return (item.text for batch in self._parse_file() for item in batch)
+
+    def _validate_batches(
+        self, batches: Iterable[list[_ParsedRow]], on_progress: ProgressCallback | None
+    ) -> Iterator[list[Row]]:
         phase = "Embedding" if self.text_vectors else "Validating"
-        for batch in self._parse_batches():
+        for batch in batches:
             if not self.text_vectors:
                 matrix = _stack_vectors([item.coordinates for item in batch], self._dimensions)
                 rows = self._canonicalize_batch(batch, matrix)
             elif not self._errors:
                 items = [(item.row, item.text, item.text_digest) for item in batch]
-                vectors = self.text_vectors.find_vectors(items, on_progress)
+                vectors = self.text_vectors.find_vectors(items, on_progress or ignore_progress)
                 rows = self._canonicalize_batch(batch, vectors)
-            on_progress(phase, *self.records.get_progress())
+            if on_progress:
+                on_progress(phase, *self.records.get_progress())
             if not self._errors:
                 self.edited_row_number = self.edited_row_number or self._find_edited_row(rows)
                 yield rows
 
-    def read_texts(self) -> Iterator[str]:
-        """Like `read_batches`, but yield only each row's text."""
-        return (item.text for batch in self._parse_batches() for item in batch)
-
-    def _parse_batches(self) -> Iterator[list[_ParsedRow]]:
-        _check_dialect(self._options)
-        records = self.records.read_records()
-        numbers = NumberParser(self._options, self.records.conventional_decimal_separator)
-        parser = CellParser(numbers, self.records.text_cells, self._options.truncated_fields)
+    def _parse_batches(self, records: Iterable[Record]) -> Iterator[list[_ParsedRow]]:
+        parser = CellParser(self._numbers, self.records.text_cells, self._options.truncated_fields)
         parsed_rows = self._parse_records(records, parser)
         while batch := list(itertools.islice(parsed_rows, _VALIDATION_ROW_COUNT)):
             self.row_count += len(batch)
             yield batch
+        self.truncated_row_count += parser.truncated_row_count
+
+    def _parse_file(self) -> Iterator[list[_ParsedRow]]:
+        _check_dialect(self._options)
+        records = self.records.read_records()
+        self._numbers = NumberParser(self._options, self.records.conventional_decimal_separator)
+        yield from self._parse_batches(records)
         self.records.check_file()
         if self._errors and self.records.may_end_mid_row:
             raise self._build_error("the last row has no line break, so the file may be truncated")
         if self._errors:
             raise self._build_error()
-        numbers.check_ambiguity()
+        self._numbers.check_ambiguity()
         self.publishers.check_file()
-        self.truncated_row_count = parser.truncated_row_count
         if self._missing_columns and self.row_count:
             name = min(self._missing_columns)
             raise InvalidFileError(
@@ -190,14 +212,15 @@ class DescriptorReader:
                 self._add_error(row_number, f"row {row_number}, {error}")
 
     def _find_edited_row(self, rows: list[Row]) -> int | None:
-        digests = compute_digests(
-            [self.publishers.get_exported_publisher(row.publisher) for row in rows],
-            [row.source.encode() for row in rows],
-            b"".join(row.vector for row in rows),
-        )
-        for row, digest in zip(rows, digests, strict=True):
-            if not (row.id and row.id.lower().endswith(digest.hex())):
+        names = {row.publisher for row in rows}
+        exported_names = {name: self.publishers.get_exported_publisher(name) for name in names}
+        publishers = [exported_names[row.publisher] for row in rows]
+        identities = compute_identities(rows, publishers)
+        for row, publisher, identity in zip(rows, publishers, identities, strict=True):
+            if not (row.id and row.id.lower().endswith(identity.hex())):
                 return row.number
+            if publisher == row.publisher:
+                row.identity = identity
         return None
 
     def _record_layout(self, layout: Layout) -> None:

@@ -2,10 +2,12 @@
 
 import gzip
 import io
+import itertools
 import os
 import zlib
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Sequence
+from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, BinaryIO
 
 from xxhash import xxh3_64
@@ -22,6 +24,8 @@ from topicring.model import api
 MAX_LINE_LENGTH = 4 << 20
 
 _HASH_CHUNK_BYTES = 1 << 20
+_READ_LENGTH = 8192
+_MAX_ROW_LINE_COUNT = 1_000  # A block that ends inside a longer row is read again.
 
 
 class RecordReader(ABC):
@@ -82,6 +86,10 @@ class RecordReader(ABC):
 
 
 class TextRecordReader(RecordReader):
+    """Between two records, a caller may take *blocks* of lines, for a copy of this reader."""
+
+    can_take_blocks = True  # Valid once a record has been read.
+
     def __init__(self, stream: BinaryIO, exchange: api.Exchange, options: ReadOptions) -> None:
         super().__init__(stream, exchange, options)
         head = self._stream.peek(HEAD_BYTES)
@@ -91,7 +99,44 @@ class TextRecordReader(RecordReader):
         )
         self._content = gzip.GzipFile(fileobj=self._stream) if is_gzip else self._stream
         self._text = io.TextIOWrapper(self._content, options.encoding, newline="")
-        self._has_final_line_break = True
+        self._has_final_line_break, self.may_end_mid_row = True, False
+        self._file_lines = self._decode_lines()
+        self._lines: deque[str] = deque()  # Decoded or returned, and not read yet.
+        self.row_number = self.line_number = 0  # Of the last record. Only CSV counts lines.
+
+    def __getstate__(self) -> dict[str, object]:
+        """Return all that `read_block` depends on, without the file and the position in it."""
+        omitted_names = "_stream", "_content", "_text", "_file_lines", "_lines"
+        state = {name: value for name, value in vars(self).items() if name not in omitted_names}
+        return state | {"row_number": 0, "line_number": 0}
+
+    @abstractmethod
+    def read_block(self, lines: Iterable[str]) -> Iterator[Record]:
+        """Yield the records of `lines`, which start at a row of the body."""
+
+    def take_block(self, min_length: int) -> list[str]:
+        """Remove lines of at least `min_length` characters, up to what seems the end of a row.
+
+        Return none if fewer are left.
+        """
+        block, length = list[str](), 0
+        while length < min_length:
+            if not self._has_lines():
+                self.return_block(block)
+                return []
+            while self._lines and length < min_length:
+                block.append(line := self._lines.popleft())
+                length += len(line)
+        if self._has_open_cell("".join(block)):
+            for line in itertools.islice(self._read_lines(), _MAX_ROW_LINE_COUNT):
+                block.append(line)
+                if self._has_open_cell(line):
+                    break
+        return block
+
+    def return_block(self, block: list[str]) -> None:
+        """Undo the last `take_block` that has not been undone."""
+        self._lines.extendleft(reversed(block))
 
     def get_progress(self) -> tuple[int, int | None]:
         return (0 if self._byte_count is None else self._stream.tell()), self._byte_count
@@ -117,23 +162,42 @@ class TextRecordReader(RecordReader):
             )
         raise InvalidFileError("\n".join(lines))
 
+    def _has_open_cell(self, text: str) -> bool:
+        """Return whether the line break at the end of `text` would be inside a cell."""
+        return False
+
     def _read_lines(self) -> Iterator[str]:
+        lines = self._lines
+        while lines or self._has_lines():
+            yield lines.popleft()
+
+    def _has_lines(self) -> bool:
+        if not self._lines:
+            self._lines.extend(next(self._file_lines, ()))
+        return bool(self._lines)
+
+    def _read_text(self) -> str:
+        """Return some whole lines. Only the last can be longer than MAX_LINE_LENGTH."""
+        return self._text.read(_READ_LENGTH) + self._text.readline(MAX_LINE_LENGTH + 1)
+
+    def _decode_lines(self) -> Iterator[list[str]]:
         if self._is_signature_truncated:
             raise InvalidFileError("the gzip data is truncated: it has less than 2 bytes")
-        line_number, last_line, last_text_line = 1, "\n", ""
+        line_number, first_line, last_line, last_text_line = 1, "", "\n", ""
         try:
             self._check_signature(self._content)
-            line = first_line = self._text.readline(MAX_LINE_LENGTH + 1).removeprefix("\ufeff")
-            while line:
-                if len(line) > MAX_LINE_LENGTH:
+            text = self._read_text().removeprefix("\ufeff")
+            while lines := io.StringIO(text, newline="").readlines():
+                line_number += len(lines)
+                first_line, last_line = first_line or lines[0], lines[-1]
+                if len(last_line) > MAX_LINE_LENGTH:
                     raise InvalidFileError(
-                        f"line {line_number} is longer than {MAX_LINE_LENGTH:,} characters"
+                        f"line {line_number - 1} is longer than {MAX_LINE_LENGTH:,} characters"
                     )
-                yield line
-                line_number, last_line = line_number + 1, line
-                if not line.isspace():
-                    last_text_line = line
-                line = self._text.readline(MAX_LINE_LENGTH + 1)
+                yield lines
+                text_lines = itertools.filterfalse(str.isspace, reversed(lines))
+                last_text_line = next(text_lines, last_text_line)
+                text = self._read_text()
         except (EOFError, gzip.BadGzipFile, zlib.error) as error:
             raise InvalidFileError(f"the gzip data is truncated or damaged: {error}") from None
         except UnicodeError as error:

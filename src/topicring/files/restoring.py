@@ -10,7 +10,7 @@ from topicring.files.coverage import Coverage
 from topicring.files.formats import InvalidFileError, ProgressCallback, ignore_progress
 from topicring.files.matching import RowMatcher
 from topicring.files.reader import DescriptorReader
-from topicring.files.rows import Row
+from topicring.files.rows import Row, encode_rows
 from topicring.files.syncing import SyncOptions, SyncPlan
 from topicring.model.descriptor import validate_publisher
 from topicring.model.errors import ForbiddenError, InvalidRequestError
@@ -33,7 +33,8 @@ def plan_restore(
     selected_publisher = _select_publisher(reader, publisher)
     with contextlib.closing(RowMatcher()) as rows:
         for batch in itertools.chain([first_batch], batches):
-            rows.append_rows(_select_rows(batch, selected_publisher, publisher is not None))
+            selected_rows = _select_rows(batch, selected_publisher, publisher is not None)
+            rows.append_rows(encode_rows(selected_rows))
         if reader.edited_row_number:
             raise InvalidFileError(
                 f"row {reader.edited_row_number}: the publisher, source or vector is not that of "

@@ -1,15 +1,17 @@
 """Validated rows, a temporary file that holds them, and a table that compares them by hashes."""
 
+import bisect
 import struct
 from array import array
 from collections.abc import Iterator, Sequence
-from typing import Self
+from typing import NamedTuple, Self
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
+from topicring.curve.interval import CURVE_BYTES
 from topicring.files.formats import InvalidFileError
 from topicring.files.metadata import is_same_json
 from topicring.files.spilling import Entries, ScratchFile
@@ -40,6 +42,11 @@ class Row(msgspec.Struct, array_like=True, gc=False):
     source: str
     vector: bytes  # Canonical float32.
     metadata: bytes  # JSON.
+    identity: bytes = b""  # As in ROW_ENTRY, if it has been computed.
+
+
+_ENCODER = msgspec.msgpack.Encoder()
+_DECODER = msgspec.msgpack.Decoder(Row)
 
 
 def pack_vectors(vectors: Vectors) -> list[bytes]:
@@ -53,12 +60,37 @@ def unpack_vector(vector: bytes) -> Sequence[float]:
 
 def convert_published_row(item: api.Descriptor) -> Row:
     vector = struct.pack(f"{len(item.vector)}f", *item.vector)
-    return Row(0, item.id, item.publisher, item.source, vector, msgspec.json.encode(item.metadata))
+    metadata, identity = msgspec.json.encode(item.metadata), bytes.fromhex(item.id)[CURVE_BYTES:]
+    return Row(0, item.id, item.publisher, item.source, vector, metadata, identity)
 
 
-def compute_identities(rows: Sequence[Row]) -> list[bytes]:
-    publishers, sources = [row.publisher for row in rows], [row.source.encode() for row in rows]
+def compute_identities(rows: Sequence[Row], publishers: list[str]) -> list[bytes]:
+    sources = [row.source.encode() for row in rows]
     return compute_digests(publishers, sources, b"".join([row.vector for row in rows]))
+
+
+class EncodedRows(NamedTuple):
+    data: bytes
+    entries: Entries  # The ROW_ENTRY of each row, with its location in `data`.
+    number_offset: int = 0  # Is added to each `Row.number`.
+
+
+def encode_rows(rows: Sequence[Row]) -> EncodedRows:
+    encoded_rows = list(map(_ENCODER.encode, rows))
+    identities = [row.identity for row in rows]
+    if not all(identities):
+        identities = compute_identities(rows, [row.publisher for row in rows])
+    lengths = np.fromiter(map(len, encoded_rows), np.uint64, len(rows))
+    entries = np.empty(len(rows), ROW_ENTRY)
+    entries["identity"] = np.frombuffer(b"".join(identities), "S16")
+    entries["source"] = [
+        xxh3_64_intdigest(f"{row.publisher} {row.source}".encode()) for row in rows
+    ]
+    entries["digest"] = [
+        xxh3_64_intdigest(encode_payload(row.publisher, row.source, row.metadata)) for row in rows
+    ]
+    entries["location"] = (lengths.cumsum() - lengths) << np.uint64(_LENGTH_BITS) | lengths
+    return EncodedRows(b"".join(encoded_rows), entries)
 
 
 def get_lengths(locations: Locations) -> Locations:
@@ -66,28 +98,25 @@ def get_lengths(locations: Locations) -> Locations:
 
 
 class RowFile(ScratchFile):
-    _encoder = msgspec.msgpack.Encoder()
-    _decoder = msgspec.msgpack.Decoder(Row)
+    def __init__(self) -> None:
+        super().__init__()
+        self._starts: list[int] = []  # Of the results of `encode_rows`.
+        self._number_offsets: list[int] = []
 
-    def append_rows(self, rows: Sequence[Row]) -> Entries:
+    def append_rows(self, rows: EncodedRows) -> Entries:
         """Return the ROW_ENTRY of each row."""
-        encoded_rows = list(map(self._encoder.encode, rows))
-        lengths = np.fromiter(map(len, encoded_rows), np.uint64, len(rows))
-        offsets = self.append_data(b"".join(encoded_rows)) + lengths.cumsum() - lengths
-        entries = np.empty(len(rows), ROW_ENTRY)
-        entries["identity"] = np.frombuffer(b"".join(compute_identities(rows)), "S16")
-        entries["source"] = [
-            xxh3_64_intdigest(f"{row.publisher} {row.source}".encode()) for row in rows
-        ]
-        entries["digest"] = [
-            xxh3_64_intdigest(encode_payload(row.publisher, row.source, row.metadata))
-            for row in rows
-        ]
-        entries["location"] = offsets << np.uint64(_LENGTH_BITS) | lengths
+        start, entries = self.append_data(rows.data), rows.entries.copy()
+        if self._number_offsets[-1:] != [rows.number_offset]:
+            self._starts.append(start)
+            self._number_offsets.append(rows.number_offset)
+        entries["location"] += np.uint64(start << _LENGTH_BITS)
         return entries
 
     def read_row(self, location: int) -> Row:
-        return self._decoder.decode(self.read_data(*divmod(location, 1 << _LENGTH_BITS)))
+        offset, length = divmod(location, 1 << _LENGTH_BITS)
+        row = _DECODER.decode(self.read_data(offset, length))
+        row.number += self._number_offsets[bisect.bisect(self._starts, offset) - 1]
+        return row
 
     def read_rows(self, locations: Locations) -> Iterator[Row]:
         for start in range(0, len(locations), _CHUNK_ROW_COUNT):
@@ -118,7 +147,7 @@ class RowTable:
         """The ROW_ENTRY of each row. No row can be appended while the result exists."""
         return np.frombuffer(self._entry_data, ROW_ENTRY)
 
-    def append_rows(self, rows: Sequence[Row]) -> None:
+    def append_rows(self, rows: EncodedRows) -> None:
         self._entry_data += self._file.append_rows(rows).tobytes()
 
     def read_row(self, index: int) -> Row:

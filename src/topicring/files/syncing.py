@@ -17,6 +17,7 @@ from topicring.files.formats import InvalidFileError, ProgressCallback, ignore_p
 from topicring.files.importing import FIELD_REMEDY
 from topicring.files.limits import NO_LIMITS, WriteLimits
 from topicring.files.matching import RowMatcher, SourceGroup
+from topicring.files.parallel import read_encoded_rows
 from topicring.files.reader import DescriptorReader
 from topicring.files.spilling import SpilledArray
 from topicring.files.writing import RowWriter
@@ -226,7 +227,7 @@ def plan_sync(
     """Validate the whole file and compare it with the publisher's descriptors. Write nothing."""
     publishers = reader.publishers
     with contextlib.closing(RowMatcher()) as matcher:
-        for batch in reader.read_batches(on_progress):
+        for batch in read_encoded_rows(reader, on_progress):
             if publishers.is_restore:
                 raise InvalidFileError(
                     "the file is an export of other publishers, and `sync` changes only the "

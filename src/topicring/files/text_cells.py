@@ -67,6 +67,10 @@ class TextCellDecoder:
         self._cells: Sequence[str] = ()
         self._row_text = ""
 
+    def __getstate__(self) -> dict[str, object]:
+        """Return the state without the current row."""
+        return vars(self) | {"_row_number": 0, "_cells": (), "_row_text": ""}
+
     def set_row(self, row_number: int, cells: Sequence[str], row_text: str) -> None:
         """Raise InvalidFileError if the row needs a dialect. `cells` may be incomplete."""
         self._row_number, self._cells, self._row_text = row_number, cells, row_text
