@@ -66,3 +66,9 @@ def test_index_lists_every_file(directory):
     names = {path.name for path in (ROOT / directory).glob("*.md")} - {"README.md"}
     unlisted_names = names - set(list_relative_links(ROOT / directory / "README.md"))
     assert not unlisted_names, f"add {sorted(unlisted_names)} to {directory}/README.md"
+
+
+def test_architecture_names_existing_modules():
+    names = re.findall(r"`([\w/]+\.py)`", read_prose(ROOT / "docs" / "architecture.md"))
+    assert names
+    assert [name for name in names if not (ROOT / "src" / "topicring" / name).exists()] == []

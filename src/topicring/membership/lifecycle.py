@@ -16,6 +16,16 @@ from topicring.fencing.retention import CopyRetention, RetentionSpaceError
 from topicring.gossip.gossip import Gossip
 from topicring.membership.elector import DisklessVoter
 from topicring.membership.joiner import Joiner
+from topicring.membership.lifecycle_state import (
+    Active,
+    DiskFailed,
+    Fenced,
+    Left,
+    LifecycleState,
+    Reloading,
+    Unassigned,
+    check_transition,
+)
 from topicring.membership.locator import MemberLocator
 from topicring.membership.membership import Membership
 from topicring.membership.unknown_slots import UnknownSlots
@@ -60,13 +70,19 @@ LEAVE_PROBE_TIMEOUT = 10.0  # Longer than an election.
 DISK_PROBE_BYTES = 2 << 20
 
 
+@dataclasses.dataclass(frozen=True)
+class _RecoveredGroup:
+    """The arguments of `create_recovered_group`, until the main loop has stored the group."""
+
+    state: RangeState
+    version: int
+    keeps_replaced: bool
+
+
 class MembershipLifecycle:
     def __init__(self, context: ReplicaContext, gossip: Gossip, service: ReplicaService) -> None:
-        self.current: Membership | None = None
+        self._state: LifecycleState = Unassigned()
         self.fences = FenceSet(context.endpoint, gossip, self._handle_new_fence)
-        # Closed, but still on disk: a recovery may need it until its keys have a new owner.
-        self.fenced_replica: Replica | None = None
-        self.disk_error: DiskFailedError | None = None
         # Lets a member that missed the end of its group learn of it from any other.
         self.dissolved_groups: dict[GroupId, Lineage | None] = {}
         # Frees a closed replica, which would otherwise count against the next one.
@@ -91,21 +107,29 @@ class MembershipLifecycle:
         self._offered_id: MemberId | None = None
         self._offer_expiry = 0.0
         self._founding: tuple[FoundRequest, MemberId] | None = None
-        self._recovered_state: RangeState | None = None
-        self._recovered_version = 0  # The protocol version that `_recovered_state` needs.
-        self._keeps_replaced = False  # The replica that `_recovered_state` replaces.
+        self._recovered_group: _RecoveredGroup | None = None
         self._recovered_intervals: list[Interval] = []  # Of the fenced copy that it last gave up.
         self._leave_count = 0  # Of the `leave` calls in progress.
-        self._has_left = False
-        self._must_reload = (
-            False  # The stored replica was closed only for a new member id or a repair.
-        )
         self._may_have_missed_recovery = False  # Between memberships. `FenceCheck` explains it.
         self._released_group_ids: set[GroupId] = set()  # They have removed this process.
         self._has_been_member = False  # In an earlier membership of this process.
         self._duplicate: DuplicateNameError | None = None
         self._duplicate_seen_at = -math.inf
         context.endpoint.watch_duplicates(self._handle_duplicate)
+
+    @property
+    def current(self) -> Membership | None:
+        return self._state.membership if isinstance(self._state, Active) else None
+
+    @property
+    def fenced_replica(self) -> Replica | None:
+        if isinstance(self._state, DiskFailed):
+            return self._state.fenced_replica
+        return self._state.replica if isinstance(self._state, Fenced) else None
+
+    @property
+    def disk_error(self) -> DiskFailedError | None:
+        return self._state.error if isinstance(self._state, DiskFailed) else None
 
     def get_join_refusal(self) -> str | None:
         return self._joiner.refusal
@@ -196,7 +220,7 @@ class MembershipLifecycle:
         self._leave_count += 1
         self._changed.notify()
         try:
-            while not self._has_left:
+            while not isinstance(self._state, Left):
                 if endpoint.ring_id is None and runtime.get_time() > contact_deadline:
                     raise UnavailableError(
                         "the peer has no data and has not reached the ring, where a group may "
@@ -213,7 +237,7 @@ class MembershipLifecycle:
                     )
                 await asyncio.sleep(FIRST_JOIN_DELAY)
         except asyncio.CancelledError:
-            if not self._has_left:  # Otherwise the main loop has ended, and the peer must stop.
+            if not isinstance(self._state, Left):  # A peer that has left must stop.
                 raise
         finally:
             self._leave_count -= 1
@@ -272,27 +296,21 @@ class MembershipLifecycle:
         """
         await self._changed.wait_until(lambda: replaced is None or self.replica is not replaced)
         if self.fenced_replica is replaced and not (self.current or self.disk_error):
-            self._recovered_state, self._recovered_version = state, version
-            self._keeps_replaced = keeps_replaced
+            self._recovered_group = _RecoveredGroup(state, version, keeps_replaced)
             self._changed.notify()
             try:
                 await self._changed.wait_until(
-                    lambda: self._recovered_state is None or self.current or self.disk_error
+                    lambda: self._recovered_group is None or self.current or self.disk_error
                 )
             finally:
-                self._recovered_state = None
+                self._recovered_group = None
         if self.replica is None or self.replica.state.generation != state.generation:
             raise UnavailableError(f"peer {self._context.endpoint.local.name} cannot found a group")
 
     def _is_unassigned(self) -> bool:
-        return not (
-            self.current
-            or self.fenced_replica
-            or self.disk_error
-            or self._must_reload
-            or self._founding
-            or self._recovered_state
-            or self._elector.invitation
+        """Return whether the peer holds no replica, and has no request to create one."""
+        return isinstance(self._state, Unassigned) and not (
+            self._founding or self._recovered_group or self._elector.invitation
         )
 
     def _can_exit(self) -> bool:
@@ -323,7 +341,7 @@ class MembershipLifecycle:
         """
         name = self._context.endpoint.local.name
         for record in self._gossip.range_map.get_records():
-            is_listed = any(each.peer.name == name for each in record.members)
+            is_listed = any(member.peer.name == name for member in record.members)
             if is_listed and record.group_id not in self._released_group_ids:
                 return record.group_id
         return None
@@ -332,44 +350,56 @@ class MembershipLifecycle:
         while not self._can_exit():
             self._changed.notify()
             try:
-                if self.disk_error:
-                    await self._reopen_disk()
-                elif self.current:
-                    try:
-                        await self._hold_membership(self.current)
-                    except IdExpiredError as error:
-                        logger.warning(
-                            "continuing under a new member id, because this process may have "
-                            "resumed from a memory snapshot: %s",
-                            error,
-                        )
-                        self._must_reload = self._may_have_missed_recovery = True
-                    except ReloadRequiredError:
-                        logger.warning("loading the replica again, which is now repaired")
-                        self._must_reload = self._may_have_missed_recovery = True
-                    finally:
-                        self.retention.discard_capture()
-                    if self.release_memory:
-                        await self.release_memory()
-                elif self._must_reload:
-                    await self._open_replica(await self.load_stored_replica())
-                elif self._recovered_state:
-                    await self._store_recovered_group(self._recovered_state)
-                elif self.fenced_replica:
-                    await self._hold_fenced_replica(self.fenced_replica)
-                elif self._founding:
-                    await self._store_group(*self._founding)
-                elif self._elector.invitation:
-                    await self._create_learner(self._elector.invitation, Configuration(0, ()))
-                else:
-                    await self._find_group()
+                await self._run_step()
             except DiskFailedError as error:
                 logger.error("the disk failed, so this peer holds no replica for now: %s", error)
-                self.disk_error = error
+                self._enter_state(DiskFailed(error, self.fenced_replica))
             except Exception as error:
                 self._report_fatal_error(TopicringError(f"the replica failed: {error!r}"))
                 raise
-        self._has_left = True
+        self._enter_state(Left())
+
+    async def _run_step(self) -> None:
+        match self._state:
+            case DiskFailed():
+                await self._reopen_disk()
+            case Active():
+                try:
+                    # No variable here may refer to the membership, or its memory would stay.
+                    await self._hold_membership(self._state.membership)
+                except IdExpiredError as error:
+                    logger.warning(
+                        "continuing under a new member id, because this process may have "
+                        "resumed from a memory snapshot: %s",
+                        error,
+                    )
+                    self._may_have_missed_recovery = True
+                    self._enter_state(Reloading())
+                except ReloadRequiredError:
+                    logger.warning("loading the replica again, which is now repaired")
+                    self._may_have_missed_recovery = True
+                    self._enter_state(Reloading())
+                finally:
+                    self.retention.discard_capture()
+                if self.release_memory:
+                    await self.release_memory()
+            case Reloading():
+                await self._open_replica(await self.load_stored_replica())
+            case Fenced() | Unassigned() if self._recovered_group:
+                await self._store_recovered_group(self._recovered_group)
+            case Fenced():
+                await self._hold_fenced_replica(self._state.replica)
+            case Unassigned() if self._founding:
+                await self._store_group(*self._founding)
+            case Unassigned() if self._elector.invitation:
+                await self._create_learner(self._elector.invitation, Configuration(0, ()))
+            case Unassigned():
+                await self._find_group()
+
+    def _enter_state(self, state: LifecycleState) -> None:
+        check_transition(self._state, state)
+        self._state = state
+        self._service.replica = state.membership.replica if isinstance(state, Active) else None
 
     def _report_fatal_error(self, error: TopicringError) -> None:
         if not self._fatal_error.done():
@@ -397,13 +427,14 @@ class MembershipLifecycle:
     async def _hold_membership(self, membership: Membership) -> None:
         replica = membership.replica
         group_id, winner, origin = replica.identity.group_id, None, None
+        is_fenced = False
         try:
             async with self.retention.watch_replica(replica):
                 notice = await membership.run()
                 was_fenced = membership.is_fenced  # A later fence may lift it during the exit.
             if was_fenced or membership.is_fenced:
                 self.fences.raise_disputes(replica)  # It may have adopted fenced keys.
-                self.fenced_replica = replica
+                is_fenced = True
         except ForkLostError as error:
             logger.error(
                 "quarantining the replica of group %x, and copying it anew: %s. Either old disks "
@@ -416,7 +447,7 @@ class MembershipLifecycle:
             self._joiner.contacts = replica.log.list_contacts()
         except RivalForkError as error:
             logger.error("closing the replica of group %x, and keeping it: %s", group_id, error)
-            self.fenced_replica = replica
+            is_fenced = True
             await self.tombstones.record_rival(group_id, error.rival)
         except StateRollbackError as error:
             logger.error(
@@ -442,8 +473,8 @@ class MembershipLifecycle:
             membership.is_copy_redundant, origin = False, CopyOrigin.RETAINED
             self._joiner.contacts = replica.log.list_contacts()
         finally:
-            await self._close_replica()
-        if self.fenced_replica:
+            await self._close_replica(is_fenced)
+        if is_fenced:
             return
         logger.info("left group %x", group_id)
         if replica.space.is_over_limit or replica.log.cannot_hold_copy:
@@ -483,12 +514,12 @@ class MembershipLifecycle:
         if rival := self._find_rival(replica):
             record = self._gossip.range_map.get_record(group_id)
             replica.log.announce_rival(rival, record.members if record else ())
-            await self._changed.wait_for(lambda: self._recovered_state, RIVAL_ANNOUNCEMENT_PERIOD)
+            await self._changed.wait_for(lambda: self._recovered_group, RIVAL_ANNOUNCEMENT_PERIOD)
         elif not self.fences.find_covering(replica):  # A later recovery has found its group live.
-            self.fenced_replica = None
+            self._enter_state(Unassigned())
             await self._open_replica(await self.load_stored_replica())
-        elif await self.fences.confirm_replacement(replica) and not self._recovered_state:
-            self.fenced_replica = None
+        elif await self.fences.confirm_replacement(replica) and not self._recovered_group:
+            self._enter_state(Unassigned())
             if not is_empty:
                 logger.warning("quarantining the replica of fenced group %x", group_id)
                 intervals = self.fences.find_restored_intervals(group_id)
@@ -497,12 +528,14 @@ class MembershipLifecycle:
             await self._discard_replica(group_id, is_redundant=is_empty)
             self._joiner.next_group_id = self._find_recovered_group_id(math.inf)
         else:
-            await self._changed.wait_for(lambda: self._recovered_state, RECOVERY_CHECK_PERIOD)
+            await self._changed.wait_for(lambda: self._recovered_group, RECOVERY_CHECK_PERIOD)
 
     def _find_recovered_group_id(self, member_limit: float) -> GroupId | None:
         """Return the smallest owner of the recovered keys, if it is below `member_limit`."""
         range_map = self._gossip.range_map
-        owners = (r for each in self._recovered_intervals for r in range_map.get_records(each))
+        owners = (
+            r for interval in self._recovered_intervals for r in range_map.get_records(interval)
+        )
         smallest = min(owners, key=lambda record: len(record.members), default=None)
         return smallest.group_id if smallest and len(smallest.members) < member_limit else None
 
@@ -528,9 +561,9 @@ class MembershipLifecycle:
             if self._joiner.next_group_id is None and self._released_group_ids:
                 return  # It waits only for the end of an election.
         elif any(
-            g.overlaps(each)
+            g.overlaps(interval)
             for g in self._gossip.range_map.gaps
-            for each in self._recovered_intervals
+            for interval in self._recovered_intervals
         ):
             return  # Another recovery may be about to found a group on the quarantined copy.
         elif self._joiner.next_group_id is None:
@@ -575,27 +608,26 @@ class MembershipLifecycle:
             self._founding = None
             self._changed.notify()
 
-    async def _store_recovered_group(self, state: RangeState) -> None:
-        endpoint, rng = self._context.endpoint, self._context.runtime.rng
+    async def _store_recovered_group(self, group: _RecoveredGroup) -> None:
+        endpoint, rng, state = self._context.endpoint, self._context.runtime.rng, group.state
         if endpoint.ring_id is not None:
-            peer = msgspec.structs.replace(endpoint.local, version=self._recovered_version)
+            peer = msgspec.structs.replace(endpoint.local, version=group.version)
             founder = Member(generate_id(rng), peer, is_voter=True)
             identity = Identity(endpoint.ring_id, generate_id(rng), founder.id)
             state.last_write_index = 0  # The initial state is readable from any number of disks.
-            self.fenced_replica = None
+            self._enter_state(Unassigned())
             if self._stored_group_id is not None:
                 await self.tombstones.record_removal(self._stored_group_id)
-                if self._keeps_replaced:
+                if group.keeps_replaced:
                     await self.quarantine.move_replica(None)
             await self._open_replica(
                 await replace_with_founder(
                     self._context.disk, identity, founder, RangeCapture(state), rng
                 )
             )
-        self._recovered_state = None
+        self._recovered_group = None
 
     async def _reopen_disk(self) -> None:
-        """Continue from what the disk holds, as a restart would."""
         await asyncio.sleep(DISK_RETRY_DELAY)
         disk = self._context.disk
         stored = await load_replica(disk, self._context.runtime.rng)
@@ -603,12 +635,11 @@ class MembershipLifecycle:
         if stored:  # Only an open log detects a pause.
             self._may_have_missed_recovery = True
         await self._open_replica(stored)
-        self.disk_error = None
 
     async def _open_replica(self, stored: StoredReplica | None) -> None:
-        self._must_reload = False
         if stored is None:
             self._stored_group_id = None
+            self._enter_state(Unassigned())
             return
         group_id = self._stored_group_id = stored.identity.group_id
         self._elector.withdraw_id(group_id)
@@ -626,19 +657,20 @@ class MembershipLifecycle:
         except CorruptDataError as error:
             await quarantine_replica(self._context.disk, error)
             self._stored_group_id = None
+            self._enter_state(Unassigned())
             return
         if membership.is_fenced or self._find_rival(membership.replica):
             self.fences.raise_disputes(membership.replica)
-            self.fenced_replica = membership.replica
+            self._enter_state(Fenced(membership.replica))
             await membership.replica.close()  # Stops the log before it has sent a message.
             return
-        self.current, self._service.replica = membership, membership.replica
+        self._enter_state(Active(membership))
         self._joiner.is_address_verified = True
         logger.info("member %x of group %x", stored.identity.member_id, stored.identity.group_id)
 
-    async def _close_replica(self) -> None:
-        membership, self.current, self._service.replica = self.current, None, None
-        if membership:
+    async def _close_replica(self, is_fenced: bool = False) -> None:
+        if membership := self.current:
+            self._enter_state(Fenced(membership.replica) if is_fenced else Unassigned())
             self._may_have_missed_recovery = membership.replica.log.is_suspended
             self._has_been_member |= membership.replica.log.is_admitted
             membership.replica.space.limit_reached.notify_satisfied()  # It will not fire again.
