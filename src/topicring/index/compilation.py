@@ -18,7 +18,7 @@ from topicring.index.filtered_search import append_matches
 from topicring.index.hits import NO_HITS, encode_hits
 from topicring.index.merge_policy import MergePlan
 from topicring.index.row_selection import encode_source_stub
-from topicring.index.search.searcher import warm_up_build, warm_up_search
+from topicring.index.search.searcher import warm_up_search
 from topicring.index.segment import Segment, list_columns
 from topicring.index.table import DescriptorTable
 from topicring.index.values import build_program
@@ -68,12 +68,7 @@ def _warm_up_field_indexes() -> None:
     select_rows(segment, clauses)
 
 
-def _warm_up_structure() -> None:
-    warm_up_build()
-    warm_up_search()
-
-
-JOBS = (_warm_up_structure, _warm_up_hits, _warm_up_merges, _warm_up_field_indexes)
+JOBS = (warm_up_search, _warm_up_hits, _warm_up_merges, _warm_up_field_indexes)
 
 if __name__ == "__main__":
     for argument in sys.argv[1:]:

@@ -13,7 +13,7 @@ from tests.support.reference_table import (
     compute_distances,
 )
 from topicring.curve.interval import KEY_SPACE
-from topicring.index.search.layout import BRANCH_ROWS
+from topicring.index.search.layout import BLOCK_ROWS, BRANCH_ROWS
 from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest
 from topicring.model.vectors import canonicalize_vectors
@@ -45,7 +45,7 @@ def check_searches(distribution, dimensions, metric, row_count):
 @pytest.mark.parametrize("distribution", DISTRIBUTIONS)
 @pytest.mark.parametrize(("dimensions", "metric"), [(2, "l2"), (16, "l2"), (9, "cosine")])
 def test_search_is_exact_on_every_distribution(distribution, dimensions, metric):
-    check_searches(distribution, dimensions, metric, row_count=BRANCH_ROWS + 900)
+    check_searches(distribution, dimensions, metric, row_count=8 * BLOCK_ROWS + 900)
 
 
 @pytest.mark.parametrize("dimensions", [*range(2, 33), 384, 1024])
@@ -85,8 +85,8 @@ def test_invalid_search_is_refused(vector, k, message):
 
 
 @pytest.mark.parametrize("distribution", ["integers", "outliers"])
-def test_search_is_exact_across_many_branches(distribution):
-    check_searches(distribution, 4, "l2", row_count=4 * BRANCH_ROWS + 1)
+def test_search_is_exact_across_branches(distribution):
+    check_searches(distribution, 4, "l2", row_count=BRANCH_ROWS + 1)
 
 
 @pytest.mark.parametrize("dimensions", [2, 3, 5, 16, 31, 32])

@@ -11,16 +11,16 @@ from numpy.typing import NDArray
 from topicring.curve.jit import compile_kernel
 from topicring.model.vectors import Vectors
 
+_REORDERING_MARGIN = 1 + 2.0**-40  # A sum of 1,024 squares is off by less than 2^-42.
+
 
 @compile_kernel()
-def decode_query(vector: bytes) -> NDArray[np.float64]:
+def decode_query(vector: bytes, query: NDArray[np.float64]) -> None:
     coordinates = np.frombuffer(vector, np.float32)
-    query = np.empty(len(coordinates), np.float64)
     for axis in range(len(query)):
         if not math.isfinite(coordinates[axis]):
             raise ValueError("vector has a coordinate that is not finite")
         query[axis] = coordinates[axis]
-    return query
 
 
 @compile_kernel()
@@ -44,10 +44,23 @@ def compute_distance(
     return convert_to_distance(square_sum, is_cosine)
 
 
+@compile_kernel(forceinline=True, fastmath={"reassoc", "contract"})
+def may_be_within(
+    query: NDArray[np.float64], vectors: Vectors, row: int, radius: float, is_cosine: bool
+) -> bool:
+    """Return False only if `compute_distance` exceeds `radius`. This sums in any order, by SIMD."""
+    square_sum = 0.0
+    for axis in range(len(query)):
+        difference = vectors[row, axis] - query[axis]
+        square_sum += difference * difference
+    return square_sum <= (2 * radius if is_cosine else radius * radius) * _REORDERING_MARGIN
+
+
 @compile_kernel(forceinline=True)
 def compute_box_distances(
     query: NDArray[np.float64],
     boxes: NDArray[np.float32],
+    first_side: int,
     box_count: int,
     is_cosine: bool,
     distances: NDArray[np.float64],
@@ -62,8 +75,8 @@ def compute_box_distances(
     for axis in range(len(query)):
         coordinate = query[axis]
         for index in range(box_count):
-            low = boxes[np.uint64(2 * axis * box_count + index)]
-            high = boxes[np.uint64((2 * axis + 1) * box_count + index)]
+            low = boxes[np.uint64(first_side + 2 * axis * box_count + index)]
+            high = boxes[np.uint64(first_side + (2 * axis + 1) * box_count + index)]
             difference = min(max(np.float32(coordinate), low), high) - coordinate
             distances[index] += difference * difference
     for index in range(box_count):
@@ -72,9 +85,12 @@ def compute_box_distances(
 
 @compile_kernel()
 def is_any_within(vector: bytes, vector_data: bytes, radius: float, is_cosine: bool) -> bool:
-    query = decode_query(vector)
+    query = np.empty(len(vector) // 4, np.float64)
+    decode_query(vector, query)
     vectors = np.frombuffer(vector_data, np.float32).reshape(-1, len(query))
     for row in range(len(vectors)):
-        if compute_distance(query, vectors, row, is_cosine) <= radius:
+        if may_be_within(query, vectors, row, radius, is_cosine) and (
+            compute_distance(query, vectors, row, is_cosine) <= radius
+        ):
             return True
     return False

@@ -1,4 +1,10 @@
-"""The parts of a search structure."""
+"""The parts of the search structure of short vectors.
+
+A *row* is an index in key order, and a *position* one in the order of a kd-tree. Consecutive
+positions form *leaves*, *blocks* and *branches*. Blocks and branches are *nodes*, with a float32
+bounding box; branches are numbered first. Within its block's box, a leaf's box has 8-bit *edges*
+(see `edges`), and a row has 4-bit *codes* (see `codes`).
+"""
 
 from typing import Any, NamedTuple
 
@@ -6,58 +12,78 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
-from topicring.index.search.block import AXES_PER_WORD, BLOCK_ROWS, BRANCH_BLOCKS
 
-BRANCH_ROWS = BRANCH_BLOCKS * BLOCK_ROWS
 CACHE_LINE_BYTES = 64
+
+LEAF_ROWS = 16  # The lanes of 16-bit arithmetic in 256 bits.
+BLOCK_LEAVES = 64  # The bits of a mask, and the edges in a cache line.
+BRANCH_BLOCKS = 32
+BLOCK_ROWS = BLOCK_LEAVES * LEAF_ROWS
+BRANCH_ROWS = BRANCH_BLOCKS * BLOCK_ROWS
+
+WORD_AXES = 4
+STAGE_AXES = 16
+STAGE_WORDS = LEAF_ROWS * STAGE_AXES // WORD_AXES
 
 
 class Parts(NamedTuple):
-    branch_count: int
-    tree_rows: NDArray[np.uint32]  # The rows in kd-tree order.
+    boxes: NDArray[np.float32]  # See `find_sibling_boxes`.
+    errors: NDArray[np.float64]  # Each block's bound on the quantisation error of its rows.
     row_spans: NDArray[np.uint32]  # Each node's lowest and highest row.
-    boxes: NDArray[np.float32]  # See `get_sibling_boxes`.
-    codes: NDArray[np.uint16]  # Each block's quantised vectors.
-    code_errors: NDArray[np.float64]  # Each block's bound on the quantisation error.
+    edges: NDArray[np.uint8]  # By block, axis, side and leaf.
+    codes: NDArray[np.uint16]  # By leaf, WORD_AXES axes and row. Padded to whole stages.
+    tree_rows: NDArray[np.uint32]  # The row at each position.
+
+
+@compile_kernel(forceinline=True)
+def count_leaf_words(dimensions: int) -> int:
+    return -(-dimensions // STAGE_AXES) * STAGE_WORDS
 
 
 @compile_kernel()
-def _align_size(byte_count: int) -> int:
-    return -(-byte_count // CACHE_LINE_BYTES) * CACHE_LINE_BYTES
-
-
-@compile_kernel()
-def compute_part_offsets(row_count: int, dimensions: int) -> tuple[int, int, int, int, int]:
+def compute_part_offsets(row_count: int, dimensions: int) -> tuple[int, ...]:
     """Return the end of each part, in bytes."""
-    block_count = -(-row_count // BLOCK_ROWS)
+    block_count, line = -(-row_count // BLOCK_ROWS), CACHE_LINE_BYTES
     node_count = block_count + -(-row_count // BRANCH_ROWS)
-    boxes = _align_size(node_count * 2 * dimensions * 4)
-    spans = boxes + _align_size(node_count * 2 * 4)
-    errors = spans + _align_size(block_count * 8)
-    codes = errors + block_count * (1 + -(-dimensions // AXES_PER_WORD)) * BLOCK_ROWS * 2
-    return boxes, spans, errors, codes, codes + _align_size(row_count * 4)
+    boxes = node_count * 2 * dimensions * 4
+    errors = boxes + block_count * 8
+    spans = -(-(errors + node_count * 2 * 4) // line) * line
+    edges = spans + block_count * 2 * dimensions * BLOCK_LEAVES
+    codes = edges + -(-row_count // LEAF_ROWS) * count_leaf_words(dimensions) * 2
+    return boxes, errors, spans, edges, codes, codes + -(-row_count * 4 // line) * line
 
 
 @compile_kernel()
-def view_structure(structure: Any, row_count: int, dimensions: int) -> Parts:
-    boxes, spans, errors, codes, _ = compute_part_offsets(row_count, dimensions)
+def view_parts(structure: Any, row_count: int, dimensions: int) -> Parts:
+    boxes, errors, spans, edges, codes, _ = compute_part_offsets(row_count, dimensions)
     return Parts(
-        -(-row_count // BRANCH_ROWS),
-        structure[codes:].view(np.uint32)[:row_count],
-        structure[boxes:spans].view(np.uint32).reshape(-1, 2),
         structure[:boxes].view(np.float32),
-        structure[errors:codes].view(np.uint16).reshape(-(-row_count // BLOCK_ROWS), -1),
-        structure[spans:errors].view(np.float64),
+        structure[boxes:errors].view(np.float64),
+        structure[errors:spans].view(np.uint32),
+        structure[spans:edges],
+        structure[edges:codes].view(np.uint16),
+        structure[codes:].view(np.uint32)[:row_count],
     )
 
 
 @compile_kernel(forceinline=True)
-def get_sibling_boxes(
-    boxes: NDArray[np.float32], dimensions: int, first_node: int, node_count: int
-) -> NDArray[np.float32]:
-    """Return the boxes of all branches, or of one branch's blocks.
+def find_sibling_boxes(row_count: int, branch: int) -> tuple[int, int]:
+    """Return the first node and the count of a branch's blocks.
 
-    They are transposed for SIMD: sibling i's low edge on an axis is at
-    `2 * axis * node_count + i`, and its high edge is `node_count` further.
+    Siblings' boxes begin at `2 * dimensions * first node`, and are transposed for SIMD: sibling
+    i's low side on an axis is `2 * axis * count + i` further, and its high side another `count`.
+    All branches are siblings too.
     """
-    return boxes[2 * dimensions * first_node : 2 * dimensions * (first_node + node_count)]
+    block_count, branch_count = -(-row_count // BLOCK_ROWS), -(-row_count // BRANCH_ROWS)
+    first_block = branch * BRANCH_BLOCKS
+    return branch_count + first_block, min(BRANCH_BLOCKS, block_count - first_block)
+
+
+@compile_kernel(forceinline=True)
+def find_lowest_bit(mask: int) -> int:
+    """Return the index of the lowest set bit. LLVM reduces the loop to one instruction."""
+    index = 64
+    while mask:
+        mask <<= 1
+        index -= 1
+    return index

@@ -9,10 +9,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from topicring.curve.interval import KEY_BYTES, Interval
+from topicring.curve.interval import KEY_BYTES, MAX_SHORT_DIMENSIONS, Interval
 from topicring.curve.jit import bind_kernel
 from topicring.index.search import state, traversal
-from topicring.index.search.structure import build_structure, compute_structure_bytes
 from topicring.model.vectors import Vectors
 
 HIT_DTYPE = state.HIT_DTYPE
@@ -52,6 +51,8 @@ class Searcher:
 
     def append_segment(self, segment: SearchSegment) -> None:
         rows = segment.listed_rows
+        if rows is None and segment.vectors.shape[1] > MAX_SHORT_DIMENSIONS:
+            rows = np.arange(len(segment.keys))  # The bounds suit only short vectors.
         listing = (False, _NO_ROWS) if rows is None else (True, rows)
         _bind_kernels().append_segment(self._state, *segment[:4], *listing)
 
@@ -98,8 +99,3 @@ def _bind_kernels() -> _Kernels:
 def warm_up_search() -> None:
     """Compile or load the kernels of a searcher."""
     _bind_kernels()
-
-
-def warm_up_build() -> None:
-    """Compile or load the kernels that build a structure."""
-    build_structure(np.ones((1, 2), np.float32), np.zeros(compute_structure_bytes(1, 2), np.uint8))

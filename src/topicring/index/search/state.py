@@ -8,45 +8,90 @@ from numba.experimental import structref
 from numba.typed import List
 from numpy.typing import NDArray
 
+from topicring.curve.interval import MAX_SHORT_DIMENSIONS
 from topicring.curve.jit import compile_kernel
-from topicring.index.search.block import BLOCK_ROWS, BRANCH_BLOCKS
-from topicring.index.search.layout import Parts, view_structure
-from topicring.model.manifest import MAX_DIMENSIONS
+from topicring.index.keys import swap_bytes
+from topicring.index.search.codes import FACTOR_COUNT
+from topicring.index.search.layout import (
+    BLOCK_LEAVES,
+    BLOCK_ROWS,
+    BRANCH_BLOCKS,
+    BRANCH_ROWS,
+    CACHE_LINE_BYTES,
+    view_parts,
+)
 from topicring.model.vectors import Vectors
 
 HIT_DTYPE = np.dtype([("distance", np.float64), ("segment", np.int64), ("row", np.int64)], True)
 # Candidates are checked in batches, so that their cache misses overlap.
 CANDIDATE_BATCH_SIZE = 32
+MASK_BITS = 64
+
+# The arrays in a record have no reference counts, whose atomic updates cost 5% of a search.
+_SCRATCH_DTYPE = np.dtype(
+    [
+        # Of the current branch.
+        ("block_distances", np.float64, BRANCH_BLOCKS),
+        ("sort_keys", np.int32, BRANCH_BLOCKS),
+        ("siblings", np.int64, BRANCH_BLOCKS),  # Its blocks, in the order of their visits.
+        ("masks", np.int64, BRANCH_BLOCKS),  # Each block's columns, and later its leaves.
+        # Of the current block.
+        ("squares", np.float32, BLOCK_LEAVES),
+        ("terms", np.float64, 2 * MAX_SHORT_DIMENSIONS),
+        ("factors", np.int16, FACTOR_COUNT),
+        ("leaves", np.uint32, BLOCK_LEAVES),  # Those that were scored.
+        ("scores", np.int16, BLOCK_ROWS + MASK_BITS),
+        ("candidates", np.uint32, BLOCK_ROWS + CANDIDATE_BATCH_SIZE),
+    ],
+    align=True,
+)
+_SCRATCH_BYTES = _SCRATCH_DTYPE.itemsize
 
 Hits = NDArray[Any]
 
 
 class SegmentState(structref.StructRefProxy):  # type: ignore[misc]
-    parts: Parts
+    index: int
+    row_count: int
+    # The first 8 bytes of the lowest and the highest key, which saves reading those.
+    low_prefix: np.uint64
+    high_prefix: np.uint64
+    start_row: int  # With the next, the rows in the interval of the current search.
+    stop_row: int
+    is_listed: bool
+    boxes: NDArray[np.float32]  # With the next five, the `Parts`.
+    errors: NDArray[np.float64]
+    row_spans: NDArray[np.uint32]
+    edges: NDArray[np.uint8]
+    codes: NDArray[np.uint16]
+    tree_rows: NDArray[np.uint32]
     keys: NDArray[np.uint64]
     vectors: Vectors
     states: NDArray[np.uint8]
-    is_listed: bool
     listed_rows: NDArray[np.int64]
 
 
 class SearchState(structref.StructRefProxy):  # type: ignore[misc]
+    """Keeps its scratch space between searches, because each allocation misses the cache."""
+
     segments: list[SegmentState]
     is_cosine: bool
-    query: NDArray[np.float64]
-    hits: Hits  # A max-heap of `hit_count` elements, with space for k.
     hit_count: int
     radius: float  # The query's, and once the heap is full, its root's distance.
     after_distance: float
-    after_key: NDArray[np.uint64]
     work: int
     max_work: int
-    block_distances: NDArray[np.float64]
-    square_offsets: NDArray[np.float64]
-    scales: NDArray[np.float64]
-    coefficients: NDArray[np.int16]
-    scores: NDArray[np.int16]
-    candidates: NDArray[np.int64]
+    round_blocks: int
+    candidate_count: int
+    sink: int
+    query: NDArray[np.float64]
+    hits: Hits  # A max-heap of `hit_count` elements, with space for k.
+    after_key: NDArray[np.uint64]
+
+    branch_count: int
+    branches: NDArray[np.int64]  # segment << 32 | branch
+    branch_distances: NDArray[np.float64]
+    scratch: NDArray[Any]  # One record of _SCRATCH_DTYPE.
 
 
 @structref.register
@@ -62,24 +107,24 @@ class _SearchType(types.StructRef):  # type: ignore[misc]
 structref.define_boxing(_SegmentType, SegmentState)
 structref.define_boxing(_SearchType, SearchState)
 _KEYS_TYPE = types.Array(types.uint64, 2, "C", readonly=True)
-_PARTS_TYPE = types.NamedTuple(
-    (
-        types.int64,
-        types.uint32[::1],
-        types.uint32[:, ::1],
-        types.float32[::1],
-        types.uint16[:, ::1],
-        types.float64[::1],
-    ),
-    Parts,
-)
 _SEGMENT_TYPE = _SegmentType(
     [
-        ("parts", _PARTS_TYPE),
+        ("index", types.int64),
+        ("row_count", types.int64),
+        ("low_prefix", types.uint64),
+        ("high_prefix", types.uint64),
+        ("start_row", types.int64),
+        ("stop_row", types.int64),
+        ("is_listed", types.boolean),
+        ("boxes", types.float32[::1]),
+        ("errors", types.float64[::1]),
+        ("row_spans", types.uint32[::1]),
+        ("edges", types.uint8[::1]),
+        ("codes", types.uint16[::1]),
+        ("tree_rows", types.uint32[::1]),
         ("keys", _KEYS_TYPE),
         ("vectors", types.Array(types.float32, 2, "C", readonly=True)),
         ("states", types.Array(types.uint8, 1, "C", readonly=True)),
-        ("is_listed", types.boolean),
         ("listed_rows", types.Array(types.int64, 1, "C", readonly=True)),
     ]
 )
@@ -87,35 +132,33 @@ _SEARCH_TYPE = _SearchType(
     [
         ("segments", types.ListType(_SEGMENT_TYPE)),
         ("is_cosine", types.boolean),
-        ("query", types.float64[::1]),
-        ("hits", from_dtype(HIT_DTYPE)[::1]),
         ("hit_count", types.int64),
         ("radius", types.float64),
         ("after_distance", types.float64),
-        ("after_key", _KEYS_TYPE),
         ("work", types.int64),
         ("max_work", types.int64),
-        ("block_distances", types.float64[::1]),
-        ("square_offsets", types.float64[::1]),
-        ("scales", types.float64[::1]),
-        ("coefficients", types.int16[::1]),
-        ("scores", types.int16[::1]),
-        ("candidates", types.int64[::1]),
+        ("round_blocks", types.int64),
+        ("candidate_count", types.int64),
+        ("sink", types.int64),
+        ("query", types.float64[::1]),
+        ("hits", from_dtype(HIT_DTYPE)[::1]),
+        ("after_key", _KEYS_TYPE),
+        ("branch_count", types.int64),
+        ("branches", types.int64[::1]),
+        ("branch_distances", types.float64[::1]),
+        ("scratch", from_dtype(_SCRATCH_DTYPE)[::1]),
     ]
 )
 
 
 @compile_kernel()
 def create_state(is_cosine: bool) -> SearchState:
+    """Return a state without segments. Its other fields start as zero, or as empty arrays."""
     state: SearchState = structref.new(_SEARCH_TYPE)
-    state.segments = List.empty_list(_SEGMENT_TYPE)
-    state.is_cosine, state.work = is_cosine, 0
-    state.block_distances = np.empty(BRANCH_BLOCKS, np.float64)
-    state.square_offsets = np.empty(BRANCH_BLOCKS, np.float64)
-    state.scales = np.empty(BRANCH_BLOCKS, np.float64)
-    state.coefficients = np.zeros((1 + MAX_DIMENSIONS) * BRANCH_BLOCKS, np.int16)
-    state.scores = np.empty(BLOCK_ROWS, np.int16)
-    state.candidates = np.empty(CANDIDATE_BATCH_SIZE + BLOCK_ROWS, np.int64)
+    state.segments, state.is_cosine = List.empty_list(_SEGMENT_TYPE), is_cosine
+    memory: Any = np.zeros(_SCRATCH_BYTES + CACHE_LINE_BYTES, np.uint8)
+    memory = memory[-np.int64(memory.ctypes.data) % CACHE_LINE_BYTES :]  # Aligned for SIMD.
+    state.scratch = np.frombuffer(memory[:_SCRATCH_BYTES], _SCRATCH_DTYPE)
     return state
 
 
@@ -130,9 +173,18 @@ def append_segment(
     listed_rows: NDArray[np.int64],
 ) -> None:
     segment: SegmentState = structref.new(_SEGMENT_TYPE)
-    segment.parts = view_structure(structure, len(vectors), vectors.shape[1])
+    segment.index, segment.row_count = len(state.segments), len(keys)
+    segment.low_prefix, segment.high_prefix = swap_bytes(keys[0, 0]), swap_bytes(keys[-1, 0])
+    parts = view_parts(structure, len(keys), vectors.shape[1])
+    segment.boxes, segment.errors, segment.row_spans = parts[:3]
+    segment.edges, segment.codes, segment.tree_rows = parts[3:]
     segment.keys, segment.vectors, segment.states = keys, vectors, states
     segment.is_listed, segment.listed_rows = is_listed, listed_rows
+    state.branch_count += -(-len(keys) // BRANCH_ROWS)
+    if state.branch_count > len(state.branches):
+        capacity = 2 * state.branch_count + 16
+        state.branch_distances = np.empty(capacity, np.float64)
+        state.branches = np.empty(capacity, np.int64)
     state.segments.append(segment)
 
 

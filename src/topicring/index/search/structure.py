@@ -1,21 +1,17 @@
-"""A segment's search structure: derived from its vectors, and stored in one flat buffer.
-
-A *row* is an index in key order. A second order, that of a kd-tree, divides the rows into *blocks*
-of BLOCK_ROWS and the blocks into *branches* of BRANCH_BLOCKS. Both are *nodes* with a bounding box;
-branches are numbered first.
-"""
+"""A segment's search structure: derived from its vectors, and stored in one flat buffer."""
 
 import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import bind_on_first_call, compile_kernel
 from topicring.index.memory import allocate_memory
-from topicring.index.search.layout import compute_part_offsets, view_structure
-from topicring.index.search.tree import encode_nodes, order_rows
+from topicring.index.search.encoding import encode_blocks
+from topicring.index.search.layout import compute_part_offsets, view_parts
+from topicring.index.search.tree import order_rows
 from topicring.model.vectors import Vectors
 
 # A stored structure of another version is built again.
-STRUCTURE_VERSION = 1
+STRUCTURE_VERSION = 2
 # Up to this width, a search needs the vectors in memory.
 MAX_HOT_DIMENSIONS = 1024
 
@@ -43,6 +39,6 @@ _compute_part_offsets = bind_on_first_call(compute_part_offsets)
 def _build_structure(
     vectors: Vectors, structure: NDArray[np.uint8], scratch: NDArray[np.int64]
 ) -> None:
-    parts = view_structure(structure, len(vectors), vectors.shape[1])
+    parts = view_parts(structure, len(vectors), vectors.shape[1])
     order_rows(vectors, parts.tree_rows, scratch)
-    encode_nodes(vectors, parts)
+    encode_blocks(vectors, parts)

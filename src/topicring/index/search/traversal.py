@@ -1,10 +1,10 @@
-"""The exact top-k search over all segments of a table, in one kernel call.
+"""The exact top-k search of short vectors, over all segments in one kernel call.
 
-Branches are visited nearest first. Boxes prune branches and blocks, a block's codes prune its rows,
-and only the remaining *candidates* are compared by their exact distance.
+Branches are visited nearest first, and so are their blocks. Boxes prune both, edges prune leaves,
+and codes prune rows. Each level first reads one word of every cache line that it will need, so that
+the misses overlap: numba has no prefetch instruction. The sum of those words goes to `state.sink`,
+or LLVM would remove the reads. Its multiplication by 3 keeps LLVM from using slow vector gathers.
 """
-
-import heapq
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,26 +12,43 @@ from numpy.typing import NDArray
 from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import compile_kernel
 from topicring.index.keys import find_boundary_row
-from topicring.index.search.block import (
-    BLOCK_ROWS,
-    BRANCH_BLOCKS,
-    compute_coefficients,
+from topicring.index.search.candidates import (
+    add_candidates,
+    check_listed_rows,
+    check_positions,
+    count_scores,
+)
+from topicring.index.search.codes import (
+    MAX_SCORE_LIMIT,
+    compute_factors,
     compute_score_limit,
-    filter_block,
+    score_leaf,
 )
 from topicring.index.search.distance import (
     compute_box_distances,
-    compute_distance,
     convert_to_euclidean,
     decode_query,
 )
-from topicring.index.search.hits import can_improve, offer_row, sort_hits
-from topicring.index.search.layout import CACHE_LINE_BYTES, get_sibling_boxes
-from topicring.index.search.state import CANDIDATE_BATCH_SIZE, HIT_DTYPE, SearchState
+from topicring.index.search.edges import choose_columns, select_leaves
+from topicring.index.search.hits import can_improve, sort_hits
+from topicring.index.search.layout import (
+    BLOCK_LEAVES,
+    BRANCH_BLOCKS,
+    BRANCH_ROWS,
+    CACHE_LINE_BYTES,
+    LEAF_ROWS,
+    STAGE_WORDS,
+    count_leaf_words,
+    find_lowest_bit,
+    find_sibling_boxes,
+)
+from topicring.index.search.state import HIT_DTYPE, MASK_BITS, SearchState, SegmentState
 
 _SEGMENT_WORK = 100
-_ROW_WORK = 2
-_ABORTED = -1.0  # A radius that prunes everything.
+# A *round* of blocks shares its cache misses, but selects all its leaves with the same radius.
+_FIRST_BOUNDED_ROUND_BLOCKS = 8
+_ROUND_GROWTH = 3
+_LINE_WORDS = CACHE_LINE_BYTES // 2
 
 
 @compile_kernel(nogil=True)
@@ -47,132 +64,220 @@ def find_nearest_rows(
     max_work: int,
 ) -> bytes | None:
     """See `Searcher.find_nearest_rows`."""
-    state.query, state.hits = decode_query(vector), np.empty(k, HIT_DTYPE)
+    if len(state.query) * 4 != len(vector) or len(state.hits) != k:
+        state.query, state.hits = np.empty(len(vector) // 4, np.float64), np.empty(k, HIT_DTYPE)
+    decode_query(vector, state.query)
     state.hit_count, state.radius, state.work, state.max_work = 0, radius, 0, max_work
+    state.round_blocks = 1 if radius == np.inf else _FIRST_BOUNDED_ROUND_BLOCKS
     state.after_distance = after_distance
-    state.after_key = np.frombuffer(after_key, np.uint64).reshape(-1, KEY_BYTES // 8)
-    for index, segment in enumerate(state.segments):
-        state.work += _SEGMENT_WORK
-        span = find_boundary_row(segment.keys, start), find_boundary_row(segment.keys, end)
-        if segment.is_listed:
-            for row in segment.listed_rows:
-                _check_row(state, index, span, row)
-        else:
-            _search_segment(state, index, span)
+    if after_distance >= 0:
+        state.after_key = np.frombuffer(after_key, np.uint64).reshape(-1, KEY_BYTES // 8)
+    count = _list_branches(state, start, end)
+    distances, branches = state.branch_distances, state.branches
+    for _ in range(count):
+        nearest = 0
+        for index in range(count):  # On a tie, the earlier segment wins.
+            nearest = index if distances[index] < distances[np.uint64(nearest)] else nearest
+        distance, distances[nearest] = distances[nearest], np.inf
+        if distance > state.radius:
+            break
+        segment, branch = state.segments[branches[nearest] >> 32], branches[nearest] & 0xFFFFFFFF
+        if _can_node_improve(state, segment, branch, distance):
+            _search_branch(state, segment, branch)
     if not state.hit_count or state.work > max_work:
         return None
     sort_hits(state)
     return state.hits[: state.hit_count].tobytes()  # Returning an array would call into Python.
 
 
+@compile_kernel()
+def _list_branches(state: SearchState, start: bytes, end: bytes) -> int:
+    """List the branches within the radius, and return their count. Check any listed rows."""
+    distances, branches, count = state.branch_distances, state.branches, 0
+    start_prefix, end_prefix = _read_prefix(start), _read_prefix(end)
+    for segment in state.segments:
+        state.work += _SEGMENT_WORK
+        row_count = len(segment.keys)
+        segment.start_row, segment.stop_row = 0, row_count
+        if not (start_prefix < segment.low_prefix and segment.high_prefix < end_prefix):
+            segment.start_row = find_boundary_row(segment.keys, start)
+            segment.stop_row = find_boundary_row(segment.keys, end)
+        if segment.is_listed:
+            check_listed_rows(state, segment)
+            continue
+        boxes, branch_count = segment.boxes, -(-row_count // BRANCH_ROWS)
+        own = distances[count:]
+        compute_box_distances(state.query, boxes, 0, branch_count, state.is_cosine, own)
+        for branch in range(branch_count):
+            distance = own[branch]
+            distances[count], branches[count] = distance, segment.index << 32 | branch
+            count += distance <= state.radius
+    return count
+
+
+@compile_kernel()
+def _read_prefix(boundary: bytes) -> np.uint64:
+    """Return the first 8 bytes of a key or of KEY_SPACE_END, as a big-endian integer."""
+    prefix = np.uint64(0)
+    for index in range(8):
+        prefix = prefix << np.uint64(8) | np.uint64(boundary[index])
+    return prefix
+
+
 @compile_kernel(forceinline=True)
 def _can_node_improve(
-    state: SearchState, distance: float, index: int, rows: NDArray[np.uint32], span: tuple[int, int]
+    state: SearchState, segment: SegmentState, node: int, distance: float
 ) -> bool:
-    """Return whether a node at `distance` may hold a row of `span` that enters the hits."""
-    overlaps_span = rows[0] < span[1] and rows[1] >= span[0]
-    return overlaps_span and can_improve(state, distance, index, max(rows[0], span[0]))
+    """Return whether a node at `distance` may hold a row that enters the hits."""
+    if distance != state.radius and segment.stop_row - segment.start_row == segment.row_count:
+        return distance < state.radius
+    return _can_span_improve(state, segment, node, distance)
 
 
 @compile_kernel()
-def _search_segment(state: SearchState, index: int, span: tuple[int, int]) -> None:
-    parts = state.segments[index].parts
-    distances = np.empty(parts.branch_count, np.float64)
-    compute_box_distances(state.query, parts.boxes, len(distances), state.is_cosine, distances)
-    branches = [
-        (distance, branch) for branch, distance in enumerate(distances) if distance <= state.radius
-    ]
-    heapq.heapify(branches)
-    while branches and branches[0][0] <= state.radius:
-        distance, branch = heapq.heappop(branches)
-        if _can_node_improve(state, distance, index, parts.row_spans[branch], span):
-            _search_branch(state, index, span, branch)
+def _can_span_improve(
+    state: SearchState, segment: SegmentState, node: int, distance: float
+) -> bool:
+    """Also compare the node's lowest row, so that identical vectors are not all checked."""
+    spans = segment.row_spans
+    first_row = max(spans[2 * node], segment.start_row)
+    last_row = min(spans[2 * node + 1], segment.stop_row - 1)
+    return first_row <= last_row and can_improve(state, distance, segment.index, first_row)
 
 
 @compile_kernel()
-def _search_branch(state: SearchState, index: int, span: tuple[int, int], branch: int) -> None:
-    query, is_cosine, parts = state.query, state.is_cosine, state.segments[index].parts
-    distances, scales, scores = state.block_distances, state.scales, state.scores
-    coefficients, candidates = state.coefficients, state.candidates
-    codes, errors, spans = parts.codes, parts.code_errors, parts.row_spans
-    first_block = branch * BRANCH_BLOCKS
-    first_node = parts.branch_count + first_block
-    block_count = min(BRANCH_BLOCKS, len(codes) - first_block)
-    boxes = get_sibling_boxes(parts.boxes, len(query), first_node, block_count)
-    compute_box_distances(query, boxes, block_count, is_cosine, distances)
-    nearest = 0
-    for sibling in range(block_count):
-        if distances[sibling] < distances[nearest]:
-            nearest = sibling
-    square_offsets = state.square_offsets
-    compute_coefficients(query, boxes, block_count, square_offsets, scales, coefficients)
-    scores[0] = _prefetch_blocks(codes, first_block, block_count, distances, state.radius)
-    count = 0
-    for step in range(BRANCH_BLOCKS):
-        sibling = nearest ^ step  # The nearest block, then ever more distant subtrees.
-        block, node = first_block + sibling, first_node + sibling
-        if sibling >= block_count or not (
-            distances[sibling] <= state.radius
-            and _can_node_improve(state, distances[sibling], index, spans[node], span)
-        ):
-            continue
-        radius = convert_to_euclidean(state.radius, is_cosine)
-        limit = compute_score_limit(
-            radius + errors[block], square_offsets[sibling], scales[sibling], len(query)
-        )
-        count = filter_block(codes, block, coefficients, limit, scores, candidates, count)
-        if count >= CANDIDATE_BATCH_SIZE:
-            _check_candidates(state, index, span, count)
-            count = 0
+def _search_branch(state: SearchState, segment: SegmentState, branch: int) -> None:
+    scratch = state.scratch[0]
+    query, boxes, distances = state.query, segment.boxes, scratch.block_distances
+    first_node, block_count = find_sibling_boxes(segment.row_count, branch)
+    first_side, sink = 2 * len(query) * first_node, np.float32(0)
+    for index in range(0, 2 * len(query) * block_count, CACHE_LINE_BYTES // 4):
+        sink += boxes[np.uint64(first_side + index)]
+    state.sink = int(sink > 0)
+    compute_box_distances(query, boxes, first_side, block_count, state.is_cosine, distances)
+    count = _sort_blocks(distances, block_count, state.radius, scratch.sort_keys, scratch.siblings)
     if count:
-        _check_candidates(state, index, span, count)
+        choose_columns(query, boxes, first_side, block_count, scratch.masks)
+    first = 0
+    while first < count:
+        stop = min(first + state.round_blocks, count)
+        state.round_blocks = min(state.round_blocks * _ROUND_GROWTH, BRANCH_BLOCKS)
+        stop_selected = _select_round_leaves(state, segment, branch, first, stop)
+        _score_round_rows(state, segment, branch, first, stop_selected)
+        first = stop
 
 
 @compile_kernel(forceinline=True)
-def _prefetch_blocks(
-    codes: NDArray[np.uint16],
-    first_block: int,
-    block_count: int,
+def _sort_blocks(
     distances: NDArray[np.float64],
+    block_count: int,
     radius: float,
+    keys: NDArray[np.int32],
+    siblings: NDArray[np.int64],
 ) -> int:
-    """Read each cache line of the blocks within `radius`, so that the misses overlap.
-
-    numba has no prefetch instruction. The caller stores the result, or the reads would be removed.
-    """
-    total = 0
-    for sibling in range(block_count):
-        if distances[sibling] <= radius:
-            for word in range(codes.shape[1] // BLOCK_ROWS):
-                for index in range(0, BLOCK_ROWS, CACHE_LINE_BYTES // 2):
-                    total += codes[first_block + sibling, np.uint64(word * BLOCK_ROWS + index)]
-    return total
-
-
-@compile_kernel()
-def _check_candidates(
-    state: SearchState, index: int, span: tuple[int, int], candidate_count: int
-) -> None:
-    segment, candidates = state.segments[index], state.candidates
-    tree_rows, vectors, states = segment.parts.tree_rows, segment.vectors, segment.states
-    row_count = 0
-    for candidate in candidates[:candidate_count]:  # No branch depends on a read that may miss.
-        if candidate < len(tree_rows):  # The last block may be partly empty.
-            row = tree_rows[np.uint64(candidate)]
-            state.scores[0] = vectors[row, 0] > 0  # A prefetch.
-            candidates[np.uint64(row_count)] = row
-            row_count += states[row] != 0
-    for row in candidates[:row_count]:
-        _check_row(state, index, span, row)
+    """List the blocks within `radius`, roughly nearest first, and return their count."""
+    count = 0
+    for block in range(block_count):
+        bits = np.float32(distances[block]).view(np.int32)
+        keys[np.uint64(count)] = bits & -BRANCH_BLOCKS | block
+        count += distances[block] <= radius
+    for index in range(count):  # Counting the lower keys needs no branch.
+        rank = np.int32(0)
+        for other in range(count):
+            rank = np.int32(rank + (keys[other] < keys[index]))
+        siblings[np.uint64(rank)] = keys[index] % BRANCH_BLOCKS
+    return count
 
 
 @compile_kernel(forceinline=True)
-def _check_row(state: SearchState, index: int, span: tuple[int, int], row: int) -> None:
-    segment = state.segments[index]
-    state.work += _ROW_WORK
-    if state.work > state.max_work:
-        state.radius = _ABORTED
-    elif span[0] <= row < span[1] and segment.states[row]:
-        distance = compute_distance(state.query, segment.vectors, row, state.is_cosine)
-        if distance <= state.radius:
-            offer_row(state, distance, index, row)
+def _select_round_leaves(
+    state: SearchState, segment: SegmentState, branch: int, first: int, stop: int
+) -> int:
+    """Replace the column masks of `siblings[first:stop]` by masks of their leaves.
+
+    Move the blocks that have any to the front, and return the end of those.
+    """
+    scratch = state.scratch[0]
+    query, boxes, siblings, masks = state.query, segment.boxes, scratch.siblings, scratch.masks
+    first_node, block_count = find_sibling_boxes(segment.row_count, branch)
+    edges, block_edges, distances = (
+        segment.edges,
+        2 * len(query) * BLOCK_LEAVES,
+        scratch.block_distances,
+    )
+    kept, sink = first, 0
+    for rank in range(first, stop):
+        sibling = siblings[np.uint64(rank)]
+        if _can_node_improve(state, segment, first_node + sibling, distances[np.uint64(sibling)]):
+            siblings[np.uint64(kept)], columns = sibling, masks[np.uint64(sibling)]
+            kept += 1
+            first_edge = (branch * BRANCH_BLOCKS + sibling) * block_edges
+            while columns:
+                index = first_edge + find_lowest_bit(columns) * BLOCK_LEAVES
+                sink, columns = 3 * sink + edges[np.uint64(index)], columns & columns - 1
+    stop, kept = kept, first
+    radius, squares = convert_to_euclidean(state.radius, state.is_cosine), scratch.squares
+    for rank in range(first, stop):
+        sibling = siblings[np.uint64(rank)]
+        block, first_side = branch * BRANCH_BLOCKS + sibling, 2 * len(query) * first_node + sibling
+        columns, first_edge = masks[np.uint64(sibling)], block * block_edges
+        mask = select_leaves(
+            query, boxes, first_side, block_count, edges, first_edge, columns, radius, squares
+        )
+        leaf_count = -(-segment.row_count // LEAF_ROWS) - block * BLOCK_LEAVES
+        if leaf_count < BLOCK_LEAVES:
+            mask &= (1 << leaf_count) - 1
+        siblings[np.uint64(kept)], masks[np.uint64(sibling)] = sibling, mask
+        kept += mask != 0
+    state.sink = sink
+    return kept
+
+
+@compile_kernel(forceinline=True)
+def _score_round_rows(
+    state: SearchState, segment: SegmentState, branch: int, first: int, stop: int
+) -> None:
+    """Score the selected leaves of `siblings[first:stop]`, and check the rows that pass."""
+    scratch = state.scratch[0]
+    query, boxes, siblings, masks = state.query, segment.boxes, scratch.siblings, scratch.masks
+    first_node, block_count = find_sibling_boxes(segment.row_count, branch)
+    codes, errors, leaf_words, sink = segment.codes, segment.errors, count_leaf_words(len(query)), 0
+    for rank in range(first, stop):
+        sibling = siblings[np.uint64(rank)]
+        block, mask = branch * BRANCH_BLOCKS + sibling, masks[np.uint64(sibling)]
+        sink += errors[np.uint64(block)] > 0
+        while mask:
+            word, mask = (
+                (block * BLOCK_LEAVES + find_lowest_bit(mask)) * leaf_words,
+                mask & mask - 1,
+            )
+            sink += codes[np.uint64(word)] + codes[np.uint64(word + _LINE_WORDS)]
+            if leaf_words > STAGE_WORDS:
+                word += STAGE_WORDS
+                sink += codes[np.uint64(word)] + codes[np.uint64(word + _LINE_WORDS)]
+    state.sink = sink
+    leaves, scores, factors, terms = scratch.leaves, scratch.scores, scratch.factors, scratch.terms
+    packed_factors, distances = factors.view(np.int64), scratch.block_distances
+    for rank in range(first, stop):
+        sibling = siblings[np.uint64(rank)]
+        if not _can_node_improve(state, segment, first_node + sibling, distances[sibling]):
+            continue
+        block, first_side = branch * BRANCH_BLOCKS + sibling, 2 * len(query) * first_node + sibling
+        frame = compute_factors(query, boxes, first_side, block_count, terms, packed_factors)
+        leaf_count = 0
+        for stage in range(leaf_words // STAGE_WORDS):
+            mask, leaf_count = masks[np.uint64(sibling)], 0
+            while mask:
+                leaf, mask = block * BLOCK_LEAVES + find_lowest_bit(mask), mask & mask - 1
+                word = leaf * leaf_words + stage * STAGE_WORDS
+                score_leaf(codes, word, stage, factors, scores, leaf_count * LEAF_ROWS)
+                leaves[np.uint64(leaf_count)] = leaf
+                leaf_count += 1
+        for lane in range(MASK_BITS):
+            scores[np.uint64(leaf_count * LEAF_ROWS + lane)] = MAX_SCORE_LIMIT + 1
+        radius, error = convert_to_euclidean(state.radius, state.is_cosine), errors[block]
+        limit = compute_score_limit(radius + error, frame, len(query))
+        if count_scores(scores, leaf_count * LEAF_ROWS, limit):
+            add_candidates(state, segment, frame, error, leaf_count)
+    if state.candidate_count:
+        check_positions(state, segment)

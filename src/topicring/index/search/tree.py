@@ -1,12 +1,11 @@
-"""Kernels that order a segment's rows as a kd-tree and compute its boxes and codes."""
+"""Kernels that order a segment's rows as a kd-tree."""
 
 import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
 from topicring.index.keys import HASH_MULTIPLIER
-from topicring.index.search.block import BLOCK_ROWS, BRANCH_BLOCKS, encode_block
-from topicring.index.search.layout import BRANCH_ROWS, Parts, get_sibling_boxes
+from topicring.index.search.layout import BLOCK_ROWS, BRANCH_ROWS, LEAF_ROWS
 from topicring.model.vectors import Vectors
 
 _VARIANCE_SAMPLE_ROWS = 128
@@ -18,7 +17,7 @@ _OUTLIER_ENTRY_GAP = 4 << (23 + 32)
 
 @compile_kernel()
 def order_rows(vectors: Vectors, tree_rows: NDArray[np.uint32], entries: NDArray[np.int64]) -> None:
-    """Fill `tree_rows` by splitting near the median, on a branch or block boundary.
+    """Fill `tree_rows` by splitting near the median, on the boundary of a branch, block or leaf.
 
     `entries` is scratch space for one element a row.
     """
@@ -28,23 +27,27 @@ def order_rows(vectors: Vectors, tree_rows: NDArray[np.uint32], entries: NDArray
     stops[0] = len(tree_rows)
     may_have_outliers = np.empty(_MAX_TREE_DEPTH, np.uint8)
     may_have_outliers[0] = True
+    moments = np.empty(2 * vectors.shape[1], np.float64)
     start = depth = 0
     while depth >= 0:
         rows = tree_rows[start : stops[depth]]
-        if len(rows) <= BLOCK_ROWS:
+        if len(rows) <= LEAF_ROWS:
             start = stops[depth]
             depth -= 1
             continue
         scratch = entries[: len(rows)]
-        low_count = _split_outliers(vectors, rows, scratch) if may_have_outliers[depth] else 0
+        low_count = 0
+        if may_have_outliers[depth] and len(rows) > BLOCK_ROWS:
+            low_count = _split_outliers(vectors, rows, scratch)
         # Both sides of an outlier split are tested again, in case there are several scales.
         may_have_outliers[depth] = low_count > 0 and depth < _MAX_OUTLIER_DEPTH
         may_have_outliers[depth + 1] = may_have_outliers[depth]
         depth += 1
         if low_count == 0:
-            unit = BRANCH_ROWS if len(rows) > BRANCH_ROWS else BLOCK_ROWS
+            unit = BLOCK_ROWS if len(rows) > BLOCK_ROWS else LEAF_ROWS
+            unit = BRANCH_ROWS if len(rows) > BRANCH_ROWS else unit
             low_count = (len(rows) + unit) // (2 * unit) * unit
-            axis = _choose_axis(vectors, rows, depth % vectors.shape[1])
+            axis = _choose_axis(vectors, rows, depth % vectors.shape[1], moments)
             _split_rows(vectors, rows, axis, low_count, scratch)
         stops[depth] = start + low_count
 
@@ -80,19 +83,25 @@ def _split_outliers(vectors: Vectors, rows: NDArray[np.uint32], entries: NDArray
 
 
 @compile_kernel()
-def _choose_axis(vectors: Vectors, rows: NDArray[np.uint32], default_axis: int) -> int:
+def _choose_axis(
+    vectors: Vectors, rows: NDArray[np.uint32], default_axis: int, moments: NDArray[np.float64]
+) -> int:
     """Return the axis with the highest variance in a sample of `rows`."""
-    sample_count = min(len(rows), _VARIANCE_SAMPLE_ROWS)
+    dimensions, sample_count = vectors.shape[1], min(len(rows), _VARIANCE_SAMPLE_ROWS)
     stride = len(rows) // sample_count
+    for axis in range(dimensions):
+        moments[axis] = moments[np.uint64(dimensions + axis)] = 0.0
+    origin = rows[0]
+    for index in range(sample_count):
+        row = rows[np.uint64(index * stride)]
+        for axis in range(dimensions):
+            value = np.float64(vectors[row, axis] - vectors[origin, axis])
+            moments[axis] += value
+            moments[np.uint64(dimensions + axis)] += value * value
     best_axis, best_variance = default_axis, 0.0
-    for axis in range(vectors.shape[1]):
-        origin = np.float64(vectors[rows[0], axis])
-        total = square_total = 0.0
-        for index in range(sample_count):
-            value = vectors[rows[np.uint64(index * stride)], axis] - origin
-            total += value
-            square_total += value * value
-        variance = square_total - total * total / sample_count
+    for axis in range(dimensions):
+        square_total = moments[np.uint64(dimensions + axis)]
+        variance = square_total * sample_count - moments[axis] * moments[axis]
         if variance > best_variance:
             best_axis, best_variance = axis, variance
     return best_axis
@@ -147,50 +156,3 @@ def _partition_entries(entries: NDArray[np.int64], rank: int) -> None:
             start = boundary + 1
         else:
             last = boundary - 1
-
-
-@compile_kernel()
-def encode_nodes(vectors: Vectors, parts: Parts) -> None:
-    """Compute the box and row span of every node, and the codes of every block."""
-    dimensions, branch_count = vectors.shape[1], parts.branch_count
-    boxes, spans, block_count = parts.boxes, parts.row_spans, len(parts.codes)
-    coordinates = np.empty(dimensions * BLOCK_ROWS, np.float32).reshape(-1, BLOCK_ROWS)
-    box = np.empty(2 * dimensions, np.float32)
-    for block in range(block_count):
-        rows = parts.tree_rows[block * BLOCK_ROWS : (block + 1) * BLOCK_ROWS]
-        low_row, high_row = _gather_block(vectors, rows, coordinates, box)
-        parts.code_errors[block] = encode_block(coordinates, len(rows), box, parts.codes[block])
-
-        branch, sibling = block // BRANCH_BLOCKS, block % BRANCH_BLOCKS
-        node = branch_count + block
-        sibling_count = min(BRANCH_BLOCKS, block_count - branch * BRANCH_BLOCKS)
-        block_boxes = get_sibling_boxes(boxes, dimensions, node - sibling, sibling_count)
-        for edge in range(2 * dimensions):
-            block_boxes[edge * sibling_count + sibling] = box[edge]
-            current = boxes[edge * branch_count + branch]
-            if sibling == 0 or (box[edge] > current if edge % 2 else box[edge] < current):
-                boxes[edge * branch_count + branch] = box[edge]
-        spans[node, 0], spans[node, 1] = low_row, high_row
-        spans[branch, 0] = low_row if sibling == 0 else min(spans[branch, 0], low_row)
-        spans[branch, 1] = max(spans[branch, 1], high_row)
-
-
-@compile_kernel()
-def _gather_block(
-    vectors: Vectors,
-    rows: NDArray[np.uint32],
-    coordinates: NDArray[np.float32],
-    box: NDArray[np.float32],
-) -> tuple[int, int]:
-    """Transpose `rows` into `coordinates`, fill `box`, and return the lowest and highest row."""
-    low_row = high_row = rows[0]
-    for index in range(len(rows)):
-        low_row, high_row = min(low_row, rows[index]), max(high_row, rows[index])
-        for axis in range(vectors.shape[1]):
-            coordinates[axis, index] = vectors[rows[index], axis]
-    for axis in range(vectors.shape[1]):
-        low = high = coordinates[axis, 0]
-        for index in range(len(rows)):
-            low, high = min(low, coordinates[axis, index]), max(high, coordinates[axis, index])
-        box[2 * axis], box[2 * axis + 1] = low, high
-    return low_row, high_row

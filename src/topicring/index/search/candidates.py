@@ -1,0 +1,117 @@
+"""The exact check of the *candidates*: the rows that no bound has excluded."""
+
+import numpy as np
+
+from topicring.curve.jit import compile_kernel
+from topicring.index.search.codes import MAX_SCORE_LIMIT, Scores, compute_score_limit
+from topicring.index.search.distance import compute_distance, convert_to_euclidean, may_be_within
+from topicring.index.search.hits import offer_row
+from topicring.index.search.layout import LEAF_ROWS, find_lowest_bit
+from topicring.index.search.state import CANDIDATE_BATCH_SIZE, MASK_BITS, SearchState, SegmentState
+from topicring.index.spans import to_int64
+
+_ROW_WORK = 2
+_ABORTED = -1.0  # A radius that prunes everything.
+
+
+@compile_kernel(forceinline=True)
+def count_scores(scores: Scores, score_count: int, limit: int) -> int:
+    """Return how many scores are at most `limit`. They are padded to whole masks."""
+    count = np.int16(0)
+    for index in range(-(-score_count // MASK_BITS) * MASK_BITS):
+        count = np.int16(count + (scores[index] <= np.int16(limit)))
+    return int(count)
+
+
+@compile_kernel()
+def add_candidates(
+    state: SearchState,
+    segment: SegmentState,
+    frame: tuple[float, float],
+    error: float,
+    leaf_count: int,
+) -> None:
+    """Add the scored rows of one block that pass the filter, and check any full batch.
+
+    If many pass, the lowest scores are checked first, so that their radius rejects the others.
+    """
+    scratch = state.scratch[0]
+    scores, leaves, candidates = scratch.scores, scratch.leaves, scratch.candidates
+    score_count, added_count, added_limit = leaf_count * LEAF_ROWS, 0, -MAX_SCORE_LIMIT
+    batch_size = len(state.hits) + CANDIDATE_BATCH_SIZE
+    while True:
+        radius = convert_to_euclidean(state.radius, state.is_cosine)
+        limit = compute_score_limit(radius + error, frame, len(state.query))
+        low, cut, cut_count = added_limit, limit, count_scores(scores, score_count, limit)
+        while cut_count > added_count + batch_size and low + 1 < cut:
+            middle = (low + cut) >> 1
+            middle_count = count_scores(scores, score_count, middle)
+            if middle_count < added_count + batch_size - CANDIDATE_BATCH_SIZE:
+                low = middle
+            else:
+                cut, cut_count = middle, middle_count
+        count = state.candidate_count
+        for first in range(0, score_count if cut_count > added_count else 0, MASK_BITS):
+            mask = 0
+            for lane in range(MASK_BITS):
+                score = scores[np.uint64(first + lane)]
+                mask |= int((np.int16(added_limit) < score) & (score <= np.int16(cut))) << lane
+            while mask:
+                index = first + find_lowest_bit(mask)
+                mask &= mask - 1
+                leaf = leaves[np.uint64(index // LEAF_ROWS)]
+                candidates[np.uint64(count)] = leaf * LEAF_ROWS + index % LEAF_ROWS
+                count += 1
+        state.candidate_count = count
+        if count >= CANDIDATE_BATCH_SIZE or cut < limit or radius == np.inf:
+            check_positions(state, segment)
+        if cut == limit or state.work > state.max_work:
+            return
+        added_count, added_limit, batch_size = cut_count, cut, 2 * batch_size
+
+
+@compile_kernel()
+def check_positions(state: SearchState, segment: SegmentState) -> None:
+    """Check and remove the candidates, which are positions in `segment`."""
+    scratch = state.scratch[0]
+    tree_rows, candidates, row_count = segment.tree_rows, scratch.candidates, 0
+    for index in range(state.candidate_count):
+        position = candidates[index]
+        candidates[np.uint64(row_count)] = tree_rows[np.uint64(min(position, len(tree_rows) - 1))]
+        row_count += position < len(tree_rows)  # The last leaf may be partly empty.
+    state.candidate_count = 0
+    _check_rows(state, segment, row_count)
+
+
+@compile_kernel()
+def check_listed_rows(state: SearchState, segment: SegmentState) -> None:
+    scratch = state.scratch[0]
+    rows, candidates = segment.listed_rows, scratch.candidates
+    for first in range(0, len(rows), len(candidates)):
+        count = min(len(rows) - first, len(candidates))
+        for index in range(count):
+            candidates[index] = rows[np.uint64(first + index)]
+        _check_rows(state, segment, count)
+
+
+@compile_kernel()
+def _check_rows(state: SearchState, segment: SegmentState, count: int) -> None:
+    """Offer the first `count` candidates, which are rows by now, to the hits."""
+    state.work += _ROW_WORK * count
+    if state.work > state.max_work:
+        state.radius = _ABORTED
+        return
+    scratch = state.scratch[0]
+    query, vectors, states, rows = state.query, segment.vectors, segment.states, scratch.candidates
+    start_row, stop_row, is_cosine = segment.start_row, segment.stop_row, state.is_cosine
+    live_count, sink, last_axis = 0, np.float32(0), np.uint64(len(query) - 1)
+    for index in range(count):  # No branch depends on a read that may miss the cache.
+        rows[np.uint64(live_count)] = row = rows[index]
+        live_count += (states[row] != 0) & (start_row <= row) & (row < stop_row)
+    for index in range(live_count):
+        sink += vectors[rows[index], 0] + vectors[rows[index], last_axis]
+    state.sink = int(sink > 0)
+    for index in range(live_count):
+        if may_be_within(query, vectors, rows[index], state.radius, is_cosine):
+            distance = compute_distance(query, vectors, rows[index], is_cosine)
+            offer_row(state, distance, segment.index, to_int64(rows[index]))
