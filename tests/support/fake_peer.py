@@ -18,6 +18,7 @@ from topicring.coordinator.search import QueryAnswer
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, KEY_SPACE_END, Interval
 from topicring.gossip.range_map import RangeMap
 from topicring.model.batch import DescriptorBatch, build_batch, compute_payload_digests
+from topicring.model.descriptor import MAX_METADATA_BYTES, VERSION_5_METADATA_BYTES
 from topicring.model.errors import UnavailableError
 from topicring.model.keys import split_keys
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
@@ -53,6 +54,12 @@ class FakeCoordinator:
         self.timeouts = []
         self.filters = []
         self.tasks = TaskSet()
+
+    def get_metadata_limit(self):
+        return VERSION_5_METADATA_BYTES if self.has_older_peer else MAX_METADATA_BYTES
+
+    def check_metadata_sizes(self, batch):
+        """The real check is tested in the simulator."""
 
     async def query(self, query, timeout, ticket, is_batched=False):
         """Record the filter, which is tested on real peers, and apply only `is_distinct`."""

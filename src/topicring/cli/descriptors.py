@@ -33,7 +33,7 @@ _DELETION_CHUNK_SIZE = 50_000
 @click.option("--vector", help=VECTOR_HELP)
 @click.option("--text", help="Embed this instead, and replace the source's other descriptors.")
 @click.option("--title", help="Published as the metadata field 'title'.")
-@click.option("--metadata", metavar="JSON", help="A JSON object of up to 1 KiB. It is public.")
+@click.option("--metadata", metavar="JSON", help="A JSON object of up to 16 KiB. It is public.")
 @add_remove_field_option
 @add_client_options
 @report_interruption("A registration that was already sent may still take effect.")

@@ -79,7 +79,7 @@ def _add_column_options(command: Callable[..., None]) -> Callable[..., None]:
             "truncated_fields",
             multiple=True,
             metavar="NAME",
-            help="Shorten this field's text where a row's metadata exceeds 1 KiB. Repeatable.",
+            help="Shorten this field's text where a row's metadata is too large. Repeatable.",
         ),
     )
     for add_option in reversed(options):

@@ -53,6 +53,12 @@ _FIELD_SAMPLE_COUNT = 100
     metavar="N",
     help="Search only the N most promising ranges. The answer may be partial.",
 )
+@click.option(
+    "--fields",
+    multiple=True,
+    metavar="KEY",
+    help="Return only this top-level metadata key. Repeatable.",
+)
 @click.option("--explain", is_flag=True, help="Show each call's peer, range, round and time.")
 @click.option("--csv", "as_csv", is_flag=True, help="Print CSV that is safe in a spreadsheet.")
 @click.option("--ids", "show_ids", is_flag=True, help="Show each result's id.")
@@ -70,6 +76,7 @@ def run_query(
     max_distance: float | None,
     after: str | None,
     max_ranges: int | None,
+    fields: tuple[str, ...],
     explain: bool,
     as_csv: bool,
     show_ids: bool,
@@ -111,6 +118,7 @@ def run_query(
             max_distance=max_distance,
             after=position,
             max_ranges=max_ranges,
+            fields=fields or None,
             explain=explain,
             allow_partial=False,
         )

@@ -58,6 +58,7 @@ def build_request(
     after: After | None = None,
     *,
     max_ranges: int | None = None,
+    fields: Iterable[str] | None = None,
 ) -> api.QueryRequest:
     """Return a request without a vector. The peer checks what JSON can carry."""
     if max_distance == math.inf:
@@ -75,7 +76,10 @@ def build_request(
         )
     filter_object = copy_filter(conditions)
     options = explain, filter_object, distinct, max_distance, position
-    return api.QueryRequest(None, None, k, *options, max_ranges=max_ranges)
+    if isinstance(fields, str | bytes) or not isinstance(fields, Iterable | None):
+        raise InvalidRequestError(f"fields must be a list of keys, got {reprlib.repr(fields)}")
+    names = None if fields is None else list(fields)
+    return api.QueryRequest(None, None, k, *options, max_ranges=max_ranges, fields=names)
 
 
 def query_nearest(

@@ -107,6 +107,7 @@ class Client(BaseClient):
         distinct: queries.Distinct | None = None,
         max_distance: float | None = None,
         max_ranges: int | None = None,
+        fields: Iterable[str] | None = None,
         after: queries.After | None = None,
         allow_partial: bool = True,
         explain: bool = False,
@@ -116,14 +117,14 @@ class Client(BaseClient):
 
         `filter`, `distinct` and `max_distance` restrict which descriptors qualify, and `after`
         takes the last hit of the previous page; after `text`, pass it with that page's `vector`.
-        `max_ranges` searches only the most promising ranges, so its answer may be partial. See
-        docs/http-api.md#query-options.
+        `max_ranges` searches only the most promising ranges, so its answer may be partial.
+        `fields` lists the top-level metadata keys to return. See docs/http-api.md#query-options.
 
         A partial answer emits PartialResultWarning; with `allow_partial=False` it raises
         PartialResultError. `explain` fills `stats.searched_ranges` and `stats.calls`.
         """
         request = queries.build_request(
-            k, explain, filter, distinct, max_distance, after, max_ranges=max_ranges
+            k, explain, filter, distinct, max_distance, after, max_ranges=max_ranges, fields=fields
         )
         request.text = None if text is None else validate_text(text)
         answer = yield from queries.query_nearest(self._session, vector, like, request, timeout)
@@ -141,13 +142,14 @@ class Client(BaseClient):
         distinct: queries.Distinct | None = None,
         max_distance: float | None = None,
         max_ranges: int | None = None,
+        fields: Iterable[str] | None = None,
         allow_partial: bool = True,
         explain: bool = False,
         timeout: float | None = None,
     ) -> Procedure[list[api.QueryResponse]]:
         """Like `query` for each row of a matrix of any length, or each of `texts`, in batches."""
         request = queries.build_request(
-            k, explain, filter, distinct, max_distance, max_ranges=max_ranges
+            k, explain, filter, distinct, max_distance, max_ranges=max_ranges, fields=fields
         )
         answers = yield from queries.query_many(self._session, vectors, request, timeout, texts)
         queries.check_answers(answers, allow_partial)

@@ -13,6 +13,7 @@ from topicring.coordinator.fair_queue import Flow, Ticket
 from topicring.coordinator.fanout import Fanout, run_read
 from topicring.coordinator.filtered_search import FilteredSearchPlan, SlotClaim
 from topicring.coordinator.leases import ReadClock
+from topicring.coordinator.metadata_limit import check_metadata_sizes, get_metadata_limit
 from topicring.coordinator.publishers import count_descriptors
 from topicring.coordinator.quotas import QuotaEnforcer
 from topicring.coordinator.scan import run_scan
@@ -97,6 +98,13 @@ class Coordinator:
         """Return the result of each query, in order."""
         flow = ticket.flow if ticket else Flow()
         return await BatchSearch(self._context, queries, timeout, flow).run()
+
+    def get_metadata_limit(self) -> int:
+        return get_metadata_limit(self._context.range_map)
+
+    def check_metadata_sizes(self, batch: DescriptorBatch) -> None:
+        """Call this before `register`. It raises for a row that a peer of the ring cannot hold."""
+        check_metadata_sizes(self._context.range_map, batch)
 
     async def register(
         self,

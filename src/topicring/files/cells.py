@@ -18,7 +18,7 @@ from topicring.files.spreadsheet import (
     is_missing_value,
 )
 from topicring.files.text_cells import TextCellDecoder
-from topicring.model.descriptor import MAX_METADATA_BYTES, encode_metadata, validate_source
+from topicring.model.descriptor import encode_metadata, validate_source
 from topicring.model.encoder import TEXT_DIGEST_FIELD, validate_text
 from topicring.model.errors import InvalidRequestError
 from topicring.model.json_text import decode_json
@@ -37,7 +37,9 @@ class CellParser:
         numbers: NumberParser,
         text_cells: TextCellDecoder | None,
         truncated_fields: Sequence[str],
+        max_metadata_bytes: int,
     ) -> None:
+        self._max_metadata_bytes = max_metadata_bytes
         self.truncated_row_count = 0
         self._numbers = numbers
         self._text_cells = text_cells
@@ -123,14 +125,14 @@ class CellParser:
         if text_digest:
             metadata[TEXT_DIGEST_FIELD] = text_digest
         try:
-            return encode_metadata(metadata)
+            return encode_metadata(metadata, self._max_metadata_bytes)
         except InvalidRequestError as error:
             return self._truncate_metadata(metadata, " + ".join(columns), error)
 
     def _truncate_metadata(self, metadata: dict[str, Any], columns: str, error: Exception) -> bytes:
         texts = {key: value for key, value in metadata.items() if isinstance(value, str)}
         keys = [key for key in texts if normalize_name(key) in self._truncated_fields]
-        if encoded := truncate_fields(metadata, keys, MAX_METADATA_BYTES):
+        if encoded := truncate_fields(metadata, keys, self._max_metadata_bytes):
             self.truncated_row_count += 1
             return encoded
         if others := [key for key in texts if key not in (*keys, TEXT_DIGEST_FIELD)]:

@@ -145,7 +145,12 @@ class DescriptorReader:
                 yield rows
 
     def _parse_batches(self, records: Iterable[Record]) -> Iterator[list[_ParsedRow]]:
-        parser = CellParser(self._numbers, self.records.text_cells, self._options.truncated_fields)
+        parser = CellParser(
+            self._numbers,
+            self.records.text_cells,
+            self._options.truncated_fields,
+            self._exchange.max_metadata_bytes,
+        )
         parsed_rows = self._parse_records(records, parser)
         while batch := list(itertools.islice(parsed_rows, _VALIDATION_ROW_COUNT)):
             self.row_count += len(batch)

@@ -10,7 +10,7 @@ from msgspec import Meta, Struct, convert
 from msgspec.structs import asdict
 
 from topicring.curve.interval import KEY_SPACE_END, Interval
-from topicring.model.descriptor import parse_id
+from topicring.model.descriptor import MAX_METADATA_BYTES, VERSION_5_METADATA_BYTES, parse_id
 from topicring.model.encoder import EncoderSpec
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
@@ -18,6 +18,9 @@ from topicring.model.manifest import Manifest
 DEFAULT_K = 20
 MAX_K = 1_000
 MAX_RANGES = 1_000_000
+MAX_FIELD_COUNT = 256
+# Of one query's descriptors. 1,000 of those that release 0.5 stored always fit.
+MAX_RESULT_BYTES = 8 << 20
 MAX_BATCH_SIZE = 10_000
 MAX_BATCH_QUERIES = 1_000
 MAX_BATCH_HITS = 100_000  # The sum of k.
@@ -27,7 +30,7 @@ MAX_PAGE_SIZE = 10_000
 DIGEST_PAGE_SIZE = 16_000
 MAX_LOOKUP_SIZE = 2_000
 MAX_BODY_BYTES = 32 << 20
-# For the JSON text of one query, descriptor or batch item: over 10 times the largest valid one.
+# For the JSON text of one query, descriptor or batch item: the largest valid one fits, with escapes.
 MAX_ITEM_BYTES = 256 << 10
 
 DEFAULT_READ_TIMEOUT = 2.0
@@ -74,6 +77,9 @@ _FILTER_SCHEMA = Meta(
         "additionalProperties": {"anyOf": [_VALUE_SCHEMA, _OPERATORS_SCHEMA]},
     },
 )
+_FIELDS_SCHEMA = Meta(
+    description="The top-level metadata keys to return. All by default.", max_length=MAX_FIELD_COUNT
+)
 
 
 class Position(Struct, forbid_unknown_fields=True, gc=False):
@@ -96,6 +102,7 @@ class QueryRequest(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=Fa
     after: Position | None = None
     text: str | None = None
     max_ranges: Annotated[int, Meta(ge=1, le=MAX_RANGES)] | None = None
+    fields: Annotated[list[str], _FIELDS_SCHEMA] | None = None
 
     def has_options(self) -> bool:
         has_limit = self.max_distance is not None or self.max_ranges is not None
@@ -382,14 +389,16 @@ class Exchange(Struct, frozen=True):
     fitted: bool = False
     requires_topic_space: bool = False  # A registration must declare it.
     encoder: EncoderSpec | None = None
+    max_metadata_bytes: int = VERSION_5_METADATA_BYTES  # It rises once every peer runs 0.6.
 
 
-def describe_exchange(manifest: Manifest) -> Exchange:
+def describe_exchange(manifest: Manifest, max_metadata_bytes: int = MAX_METADATA_BYTES) -> Exchange:
     """Omit the planes, which are large and of no use to a client."""
     flags = {
         "fitted": bool(manifest.planes),
         "requires_topic_space": bool(manifest.requires_topic_space),
         "encoder": manifest.encoder or None,
+        "max_metadata_bytes": max_metadata_bytes,
     }
     return convert(asdict(manifest) | flags, Exchange)
 

@@ -19,7 +19,8 @@ from topicring.model.errors import ErrorReason, InvalidRequestError
 
 MAX_PUBLISHER_BYTES = 64
 MAX_SOURCE_BYTES = 2048
-MAX_METADATA_BYTES = 1024
+MAX_METADATA_BYTES = 16 << 10
+VERSION_5_METADATA_BYTES = 1 << 10  # The limit while the ring has a peer of release 0.5.
 # Above the largest valid payload, in which JSON escapes double the length of the source.
 MAX_PAYLOAD_BYTES = 2 * MAX_SOURCE_BYTES + MAX_METADATA_BYTES + MAX_PUBLISHER_BYTES + 64
 
@@ -66,7 +67,7 @@ def validate_source(source: object) -> bytes:
     return encoded
 
 
-def encode_metadata(metadata: object) -> bytes:
+def encode_metadata(metadata: object, max_bytes: int = MAX_METADATA_BYTES) -> bytes:
     """Return `metadata`, a dict or None, as a compact JSON object."""
     if metadata is None:
         return EMPTY_METADATA
@@ -78,13 +79,25 @@ def encode_metadata(metadata: object) -> bytes:
         raise InvalidRequestError(
             f"metadata must be encodable as JSON, got {reprlib.repr(metadata)}: {error}"
         ) from None
-    if MAX_METADATA_BYTES < len(encoded) <= _MAX_NUMBER_EXPANSION * MAX_METADATA_BYTES:
-        encoded = _STRING_OR_FLOAT_PATTERN.sub(_shorten_float, encoded)
-    if len(encoded) > MAX_METADATA_BYTES:
-        raise InvalidRequestError(
-            f"metadata must be at most {MAX_METADATA_BYTES} bytes of JSON, got {len(encoded)} bytes"
-        )
-    return encoded
+    # Metadata that fits the lower limit with shorter numbers has the bytes that release 0.5 stored.
+    for limit in (VERSION_5_METADATA_BYTES, max_bytes):
+        if len(encoded) <= limit:
+            return encoded
+        if _may_shorten(encoded, limit):
+            shortened = _STRING_OR_FLOAT_PATTERN.sub(_shorten_float, encoded)
+            if len(shortened) <= limit:
+                return shortened
+    raise InvalidRequestError(
+        f"metadata must be at most {max_bytes} bytes of JSON, got {len(encoded)} bytes"
+    )
+
+
+def _may_shorten(encoded: bytes, limit: int) -> bool:
+    """A number loses only zeros, a plus sign, its point, and one digit of its exponent."""
+    if len(encoded) > _MAX_NUMBER_EXPANSION * limit:
+        return False
+    saved_bytes = encoded.count(b"0") + encoded.count(b"+") + 2 * encoded.count(b".")
+    return len(encoded) - saved_bytes <= limit
 
 
 def _shorten_float(match: re.Match[bytes]) -> bytes:
@@ -145,6 +158,12 @@ def read_publisher(payloads: bytes, offset: int) -> str:
     """Return the publisher of the payload that starts at `offset`."""
     start = offset + len(b'{"publisher":"')
     return payloads[start : payloads.index(b'"', start)].decode()
+
+
+def count_metadata_bytes(payloads: bytes, start: int, stop: int) -> int:
+    """Return the size of the metadata of the payload `payloads[start:stop]`."""
+    member = b',"metadata":'  # Every quote inside the source follows a backslash.
+    return stop - len(b"}") - payloads.index(member, start, stop) - len(member)
 
 
 def encode_source_field(source: str) -> bytes:

@@ -46,7 +46,7 @@ REFUSALS = [
     (REGISTER, {**ROW, "source": "a\nb"}, 400, ["source", "control"]),
     (REGISTER, {**ROW, "source": "é" * 1025}, 400, ["source", "2050"]),
     (REGISTER, {**ROW, "source": "\ud800"}, 400, ["source", "surrogate", "\\ud800"]),
-    (REGISTER, {**ROW, "metadata": {"a": "x" * 1024}}, 400, ["metadata", "1032"]),
+    (REGISTER, {**ROW, "metadata": {"a": "x" * 16384}}, 400, ["metadata", "16392"]),
     (REGISTER, {**ROW, "metadata": {"\ud800": math.nan}}, 400, ["metadata", "NaN"]),
     (REGISTER, {**ROW, "metadata": [1]}, 400, ["metadata", "[1]"]),
     (REGISTER, b'{"metadata": {"a":' + b"[" * 100_000, 400, ["not valid JSON"]),

@@ -62,7 +62,8 @@ class InspectionHandlers:
 
     async def _get_exchange(self, call: RoutedRequest) -> Response:
         """Return the exchange's manifest."""
-        return Response(encode_json(api.describe_exchange(self._peer.manifest)))
+        limit = self._peer.coordinator.get_metadata_limit()
+        return Response(encode_json(api.describe_exchange(self._peer.manifest, limit)))
 
     async def _get_status(self, call: RoutedRequest) -> Response:
         """Return this peer's state."""

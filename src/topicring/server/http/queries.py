@@ -30,6 +30,7 @@ from topicring.server.http.responses import (
     describe_error,
     encode_json,
     encode_query_response,
+    select_fields,
 )
 from topicring.server.http.routing import CallFinisher, Operation, RoutedRequest
 from topicring.server.metrics import Metrics
@@ -233,7 +234,10 @@ class QueryHandlers:
 
         def finish_query(answer: QueryAnswer | Exception) -> None:
             if isinstance(answer, QueryAnswer):
-                finish_call(call, Response(self._encode_answer(request, answer)))
+                try:
+                    finish_call(call, Response(self._encode_answer(request, answer)))
+                except TooLargeError as error:
+                    finish_call(call, error)
             else:
                 finish_call(call, answer)
 
@@ -258,12 +262,15 @@ class QueryHandlers:
         results = await self._search_batch(requests, call)
         parts, hit_count, status = [], 0, 200
         for request, result in zip(requests, results, strict=True):
-            if isinstance(result, TopicringError):
-                self._metrics.record_error(result.code)
-                parts.append(encode_json(api.ErrorResponse(describe_error(result))))
+            try:
+                if isinstance(result, TopicringError):
+                    raise result
+                parts.append(self._encode_answer(request, result, is_batched=True))
+            except TopicringError as error:
+                self._metrics.record_error(error.code)
+                parts.append(encode_json(api.ErrorResponse(describe_error(error))))
                 status = 207
                 continue
-            parts.append(self._encode_answer(request, result, is_batched=True))
             if (hit_count := hit_count + len(result.hits) + 10) >= SLICE_HIT_COUNT:
                 hit_count = 0
                 await admission.yield_to_queries()
@@ -372,5 +379,8 @@ class QueryHandlers:
         is_plain = not (is_batched or request.has_options())
         self._metrics.record_query(stats if is_plain else None, answer.has_failed_range)
         return encode_query_response(
-            answer.hits, answer.missing, stats, None if request.text is None else request.vector
+            answer.hits if request.fields is None else select_fields(answer.hits, request.fields),
+            answer.missing,
+            stats,
+            None if request.text is None else request.vector,
         )

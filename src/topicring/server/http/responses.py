@@ -1,5 +1,6 @@
 """Responses. Stored payloads are JSON objects, so they are spliced in without parsing."""
 
+import bisect
 import functools
 import itertools
 import time
@@ -11,10 +12,22 @@ from wsgiref.handlers import format_date_time
 import msgspec
 
 from topicring.curve.interval import KEY_BYTES, Interval
-from topicring.model.api import ErrorDetail, ErrorResponse, QueryStats, describe_interval
+from topicring.model.api import (
+    MAX_RESULT_BYTES,
+    ErrorDetail,
+    ErrorResponse,
+    QueryStats,
+    describe_interval,
+)
 from topicring.model.batch import DescriptorBatch
 from topicring.model.connection_id import CONNECTION_ID_HEADER
-from topicring.model.errors import OverloadedError, TopicringError, UnauthenticatedError
+from topicring.model.descriptor import MAX_PAYLOAD_BYTES
+from topicring.model.errors import (
+    OverloadedError,
+    TooLargeError,
+    TopicringError,
+    UnauthenticatedError,
+)
 from topicring.protocol.replica_messages import RawHit
 
 RETRY_AFTER_SECONDS = 1
@@ -25,6 +38,16 @@ Headers = tuple[tuple[str, str], ...]
 NO_STORE = "Cache-Control", "no-store"
 _JSON_HEADERS: Headers = (("Content-Type", "application/json"), NO_STORE)
 encode_json = msgspec.json.Encoder().encode
+_MAX_UNMEASURED_HITS = MAX_RESULT_BYTES // MAX_PAYLOAD_BYTES
+
+
+class _Payload(msgspec.Struct, gc=False):
+    publisher: msgspec.Raw
+    source: msgspec.Raw
+    metadata: dict[str, msgspec.Raw]
+
+
+_PAYLOAD_DECODER = msgspec.json.Decoder(_Payload)
 
 
 class Response(msgspec.Struct, frozen=True, gc=False):
@@ -76,13 +99,25 @@ def describe_error(error: TopicringError) -> ErrorDetail:
     return ErrorDetail(error.code, message, error.reason)
 
 
+def select_fields(hits: Sequence[RawHit], fields: Sequence[str]) -> list[RawHit]:
+    """Return `hits` with only those top-level keys of their metadata, whose values keep their text."""
+    names, selected = set(fields), []
+    for distance, key, data in hits:
+        payload = _PAYLOAD_DECODER.decode(data)
+        payload.metadata = {name: text for name, text in payload.metadata.items() if name in names}
+        selected.append((distance, key, encode_json(payload)))
+    return selected
+
+
 def encode_query_response(
     hits: Sequence[RawHit],
     missing: Sequence[Interval],
     stats: QueryStats,
     vector: list[float] | None = None,
 ) -> bytes:
-    """Return the JSON of a `QueryResponse`."""
+    """Return the JSON of a `QueryResponse`, or raise TooLargeError."""
+    if len(hits) > _MAX_UNMEASURED_HITS:
+        _check_result_size(hits)
     parts: list[bytes] = []
     for distance, key, payload in hits:
         parts += b'{"id":"', hexlify(key), b'","distance":', encode_json(distance)
@@ -94,6 +129,16 @@ def encode_query_response(
         encode_json(stats),
         b',"vector":' + encode_json(vector) if vector else b"",
     )
+
+
+def _check_result_size(hits: Sequence[RawHit]) -> None:
+    totals = list(itertools.accumulate(len(payload) for _, _, payload in hits))
+    if totals[-1] > MAX_RESULT_BYTES:
+        raise TooLargeError(
+            f"the {len(hits)} results have {totals[-1]} bytes, over the limit of "
+            f"{MAX_RESULT_BYTES}; name the metadata keys that you need in fields, or lower k to "
+            f"{bisect.bisect_right(totals, MAX_RESULT_BYTES)}"
+        )
 
 
 def encode_descriptors(batch: DescriptorBatch) -> bytes:

@@ -237,6 +237,7 @@ class WriteHandlers:
         return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=False)
 
     async def _register_rows(self, call: RoutedRequest, batch: DescriptorBatch) -> list[RowResult]:
+        self._coordinator.check_metadata_sizes(batch)
         claims, refund_rows = call.get_claims(), None
         if claims.quota or claims.write_rate:
             charge = Charge(claims.publisher, len(batch), claims.quota, claims.write_rate)
