@@ -30,7 +30,7 @@ MAX_PAGE_SIZE = 10_000
 DIGEST_PAGE_SIZE = 16_000
 MAX_LOOKUP_SIZE = 2_000
 MAX_BODY_BYTES = 32 << 20
-# For the JSON text of one query, descriptor or batch item: the largest valid one fits, with escapes.
+# For the JSON text of one query, descriptor or batch item. The largest valid one fits escaped.
 MAX_ITEM_BYTES = 256 << 10
 
 DEFAULT_READ_TIMEOUT = 2.0

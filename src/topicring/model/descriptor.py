@@ -5,6 +5,7 @@ and without whitespace. A reply can therefore splice it unparsed, and a filter i
 """
 
 import hashlib
+import itertools
 import re
 import reprlib
 import struct
@@ -21,6 +22,7 @@ MAX_PUBLISHER_BYTES = 64
 MAX_SOURCE_BYTES = 2048
 MAX_METADATA_BYTES = 16 << 10
 VERSION_5_METADATA_BYTES = 1 << 10  # The limit while the ring has a peer of release 0.5.
+MAX_METADATA_DEPTH = 512  # A reader's JSON decoder recurses once for each level.
 # Above the largest valid payload, in which JSON escapes double the length of the source.
 MAX_PAYLOAD_BYTES = 2 * MAX_SOURCE_BYTES + MAX_METADATA_BYTES + MAX_PUBLISHER_BYTES + 64
 
@@ -29,6 +31,7 @@ EMPTY_METADATA = b"{}"
 _PUBLISHER_PATTERN = re.compile(rf"[A-Za-z0-9][A-Za-z0-9._@-]{{0,{MAX_PUBLISHER_BYTES - 1}}}")
 _CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _STRING_OR_FLOAT_PATTERN = re.compile(rb'"(?:[^"\\]|\\.)*+"|(\d++[.e][-+.e\d]++)')
+_NON_BRACKETS = bytes(set(range(256)) - set(b"[]{}"))
 _MAX_NUMBER_EXPANSION = 5  # The encoder writes 1e15 with 18 bytes.
 _ID_PATTERN = re.compile(rf"[0-9a-fA-F]{{{2 * KEY_BYTES}}}")
 _UINT32 = struct.Struct("<I")
@@ -79,6 +82,8 @@ def encode_metadata(metadata: object, max_bytes: int = MAX_METADATA_BYTES) -> by
         raise InvalidRequestError(
             f"metadata must be encodable as JSON, got {reprlib.repr(metadata)}: {error}"
         ) from None
+    if len(encoded) > 2 * MAX_METADATA_DEPTH:
+        _check_depth(encoded)
     # Metadata that fits the lower limit with shorter numbers has the bytes that release 0.5 stored.
     for limit in (VERSION_5_METADATA_BYTES, max_bytes):
         if len(encoded) <= limit:
@@ -90,6 +95,17 @@ def encode_metadata(metadata: object, max_bytes: int = MAX_METADATA_BYTES) -> by
     raise InvalidRequestError(
         f"metadata must be at most {max_bytes} bytes of JSON, got {len(encoded)} bytes"
     )
+
+
+def _check_depth(encoded: bytes) -> None:
+    if encoded.count(b"[") + encoded.count(b"{") <= MAX_METADATA_DEPTH:
+        return
+    brackets = _STRING_OR_FLOAT_PATTERN.sub(b"", encoded).translate(None, _NON_BRACKETS)
+    depth = max(itertools.accumulate(1 if byte in b"[{" else -1 for byte in brackets))
+    if depth > MAX_METADATA_DEPTH:
+        raise InvalidRequestError(
+            f"metadata must nest at most {MAX_METADATA_DEPTH} levels deep, got {depth}"
+        )
 
 
 def _may_shorten(encoded: bytes, limit: int) -> bool:

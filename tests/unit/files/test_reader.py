@@ -83,7 +83,7 @@ def test_parquet_column_types(columns):
         ("source;v0;v1\na;1.234,5;1\n", "row 2, column 'v0': .*thousands"),
         ('source,vector\na,"[1,2,3]"\n', "row 2, column 'vector': .*length 2, got 3"),
         ("source,v0,v1,metadata\na,1,2,[]\n", "row 2, column 'metadata': .*JSON object"),
-        (f"source,v0,v1,title\na,1,2,{'x' * 16384}\n", "row 2, column 'title': .*16384 bytes"),
+        (f"source,v0,v1,title\na,1,2,{'x' * 1024}\n", "row 2, column 'title': .*1024 bytes"),
         ('source;v0;v1;title;metadata\na;1;2;x;{"title":"y"}\n', "column 'title': .*conflicts"),
         ("source,v0,v1,title\na,0,2,x\nb,0,2,z\na,-0.0,2,y\n", "rows 2 and 4 .*different"),
         ("url,v0,v1\na,1,2\n", "no header with a 'source' column"),

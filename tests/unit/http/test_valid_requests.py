@@ -277,7 +277,7 @@ def test_metadata_limit_counts_numbers_in_their_shortest_form(server, number):
         body = f'{{"vector":[0,0,0],"source":"s","metadata":{metadata}}}'
         return server.send_request("POST", "/v1/descriptors", body)
 
-    count = 1000 // (len(number) + 1)
+    count = 16_360 // (len(number) + 1)
     response = send_registration(count)
     assert (response.status, send_registration(count + 9).status) == (200, 400)
     stored = server.send_request("GET", f"/v1/descriptors/{response.body['id']}").body

@@ -36,15 +36,28 @@ def test_invalid_publisher_is_refused(name):
         validate_publisher(name)
 
 
-@pytest.mark.parametrize("metadata", [[], "title", {"a": "x" * 1017}, {"a": object()}])
+@pytest.mark.parametrize("metadata", [[], "title", {"a": "x" * 16_377}, {"a": object()}])
 def test_invalid_metadata_is_refused(metadata):
     with pytest.raises(InvalidRequestError, match=r"^metadata must .* got"):
         encode_metadata(metadata)
 
 
+def test_nesting_is_limited_and_brackets_in_strings_do_not_count():
+    nested = ['"[' * 1000]
+    for _ in range(510):
+        nested = [nested]
+    assert encode_metadata({"a": nested, "b": [[]] * 1000})
+    with pytest.raises(InvalidRequestError, match="at most 512 levels deep, got 513"):
+        encode_metadata({"a": [nested]})
+
+
+def test_metadata_that_release_0_5_shortened_keeps_its_bytes():
+    assert encode_metadata({"a": [1e9] * 200}) == b'{"a":[%b]}' % b",".join([b"1e9"] * 200)
+
+
 def test_largest_payload_is_within_the_limit():
-    metadata = encode_metadata({"a": "x" * 1016})
-    assert len(metadata) == 1024
+    metadata = encode_metadata({"a": "x" * 16_376})
+    assert len(metadata) == 16_384
     assert len(encode_payload("a" * 64, '"' * 2048, metadata)) <= MAX_PAYLOAD_BYTES
 
 

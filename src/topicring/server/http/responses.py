@@ -100,7 +100,7 @@ def describe_error(error: TopicringError) -> ErrorDetail:
 
 
 def select_fields(hits: Sequence[RawHit], fields: Sequence[str]) -> list[RawHit]:
-    """Return `hits` with only those top-level keys of their metadata, whose values keep their text."""
+    """Return `hits` with only those top-level metadata keys. A value keeps its stored text."""
     names, selected = set(fields), []
     for distance, key, data in hits:
         payload = _PAYLOAD_DECODER.decode(data)
