@@ -8,10 +8,12 @@ through the peers that do not fail. The generator gets one of the cores, and the
 """
 
 import asyncio
+import collections
 import gc
 import json
 import os
 import random
+import re
 import resource
 import signal
 import time
@@ -35,15 +37,17 @@ FAULT_WINDOW = 10
 SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 
 
-async def offer_load(urls, token, rate, duration):
+async def offer_load(urls, token, rate, duration, is_verbose=False):
     """Return for the queries, and for the writes: scheduled time, latency and success."""
     bodies = build_queries(PROFILE, "plain", 20_000, random.randrange(2, 1 << 30))
-    samples, in_flight = ([], []), set()
+    samples, in_flight, failures, max_delay = ([], []), set(), collections.Counter(), 0.0
 
     def create_recorder(is_write, due_time):
         def record_response(status, body):
             in_flight.remove(due_time)
             is_complete = status == 200 and b'"partial":true' not in body[-1000:]
+            if not is_complete:
+                failures[is_write, status, re.sub(rb"[\d.]+", b"N", body[-70:])] += 1
             samples[is_write].append(
                 (due_time - start_time, time.monotonic() - due_time, is_complete)
             )
@@ -58,7 +62,7 @@ async def offer_load(urls, token, rate, duration):
                 await asyncio.sleep(max(delay, 0.001))
             elif index % SENDS_PER_YIELD == 0:
                 await asyncio.sleep(0)
-            index += 1
+            index, max_delay = index + 1, max(max_delay, -delay)
             server, body = random.choice(client.servers), bodies[index % len(bodies)]
             if is_write := index % (QUERIES_PER_WRITE + 1) == 0:
                 body = body.replace(b'"k": 20', b'"source": "https://data.example/%f"' % due_time)
@@ -76,6 +80,10 @@ async def offer_load(urls, token, rate, duration):
             )
         while in_flight:
             await asyncio.sleep(0.01)
+    if is_verbose:
+        click.echo(f"the generator was at most {1000 * max_delay:.0f} ms behind")
+        for (is_write, status, message), count in failures.most_common(5):
+            click.echo(f"  {count} {'writes' if is_write else 'queries'}: {status} {message}")
     return np.array(samples[0]), np.array(samples[1])
 
 
@@ -120,7 +128,7 @@ async def choose_failing_peers(ring, role):
 async def run_step(ring, token, rate, step):
     urls = [peer["url"] for peer in ring.peers]
     if step[0].isdigit():
-        queries, writes = await offer_load(urls, token, float(step) * rate, 10)
+        queries, writes = await offer_load(urls, token, float(step) * rate, 10, is_verbose=True)
         summary = f"{count_timely(queries) / 10 / rate:.0%} of the sustainable rate in time"
         seconds = [count_timely(queries[queries[:, 0] // 1 == second]) for second in range(10)]
     else:
@@ -129,7 +137,7 @@ async def run_step(ring, token, rate, step):
         for peer in peers:
             urls.remove(peer["url"])
             asyncio.get_running_loop().call_later(2, os.kill, peer["pid"], SIGNALS[action])
-        queries, writes = await offer_load(urls, token, FAULT_LOAD * rate, 2 + FAULT_WINDOW)
+        queries, writes = await offer_load(urls, token, FAULT_LOAD * rate, 2 + FAULT_WINDOW, True)
         seconds = [
             round(1000 * np.percentile(queries[queries[:, 0] // 1 == second, 1], 99))
             for second in range(2 + FAULT_WINDOW)
