@@ -7,6 +7,7 @@ level refuses a share of the offered cost, from the flows that offer the most. S
 
 import asyncio
 import enum
+import functools
 import math
 from collections.abc import Callable
 
@@ -36,8 +37,13 @@ MAX_COST = 800_000
 # A burst may queue up to MAX_COST. A queue that has not emptied for this long is an overload, in
 # which a long queue would only make every answer late.
 MAX_BURST_DURATION = 0.25
-MAX_QUEUED_SMALL_READ_COST = 70_000
-MAX_QUEUED_COST = 400_000
+# Such a queue holds only what it drains in this many seconds.
+MAX_SMALL_READ_WAIT = 0.06
+MAX_WAIT = 0.4
+# A request stays in its window for this many loop iterations. While small reads are queued, the
+# others stay longer: they take more iterations, and starting further ones would starve the reads.
+HELD_ITERATIONS = 8
+YIELDING_HELD_ITERATIONS = 48
 # A client may hold this multiple of what is left of a limit, so one takes 80% and two 44% each.
 CLIENT_SHARE_FACTOR = 4
 
@@ -82,7 +88,10 @@ class Admission:
         self.monitor = monitor
         self._is_isolated = is_isolated
         self._runtime = runtime
-        self._queues = [FairQueue(runtime, monitor) for _ in RequestClass]
+        self._queues = [
+            FairQueue(runtime, functools.partial(self._get_hold_allowance, request_class))
+            for request_class in RequestClass
+        ]
         # Of the reads in flight, ascending.
         self._small_read_start_times: dict[Ticket, float] = {}
         self._large_read_start_times: dict[Ticket, float] = {}
@@ -149,10 +158,15 @@ class Admission:
         may_shed = self._runtime.get_time() < self._shedding_until
         return self._runtime.rng.randrange(minimum, LEVEL_COUNT) if may_shed else LEVEL_COUNT
 
+    def _get_hold_allowance(self, request_class: RequestClass) -> float:
+        must_yield = request_class is not _SMALL_READ and self._queues[_SMALL_READ].queued_cost
+        return self.monitor.loop_lag * (YIELDING_HELD_ITERATIONS if must_yield else HELD_ITERATIONS)
+
     def _check_limits(self, request_class: RequestClass, flow: Flow, cost: int, now: float) -> None:
         queue = self._queues[request_class]
         if now > queue.backlog_start + MAX_BURST_DURATION:
-            limit = MAX_QUEUED_SMALL_READ_COST if request_class is _SMALL_READ else MAX_QUEUED_COST
+            max_wait = MAX_SMALL_READ_WAIT if request_class is _SMALL_READ else MAX_WAIT
+            limit = max_wait * queue.estimate_drain_rate(now)
             if flow.queued_cost > max(CLIENT_SHARE_FACTOR * (limit - queue.queued_cost), 0):
                 self._shed_request("this client's share of the queue for such requests is full")
         if flow.cost > CLIENT_SHARE_FACTOR * (MAX_COST - queue.cost - cost):

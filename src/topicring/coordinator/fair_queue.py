@@ -16,14 +16,13 @@ import xxhash
 
 from topicring.model.errors import OverloadedError
 from topicring.runtime.environment import Runtime
-from topicring.runtime.overload import OverloadMonitor
 
 WINDOW_COST = 8_000
 # A request that waits for other peers needs no CPU, so it leaves the window after this multiple of
 # WINDOW_COST or of its own cost, plus the time of the loop iterations that a request takes.
 HOLD_FACTOR = 1.5
-ITERATIONS_PER_REQUEST = 8
 TIMER_RESOLUTION = 0.001
+DRAIN_RATE_TIME_CONSTANT = 0.25
 # A search that keeps widening may read every row of the ring, and a replica runs one such scan at a
 # time. More of them only queue there until they time out. See journal/query-options.md.
 MAX_WIDE_SEARCHES_PER_FLOW = 4
@@ -94,13 +93,16 @@ class Ticket(msgspec.Struct, eq=False):
 
 
 class FairQueue:
-    def __init__(self, runtime: Runtime, monitor: OverloadMonitor) -> None:
+    def __init__(self, runtime: Runtime, get_hold_allowance: Callable[[], float]) -> None:
+        """`get_hold_allowance` gives the seconds for which the loop's lag delays a request."""
         self.flows: dict[str, Flow] = {}
         self.cost = 0  # Queued or running.
         self.queued_cost = 0
         self.backlog_start = math.inf  # Since when requests have been queued without a break.
         self._runtime = runtime
-        self._monitor = monitor
+        self._get_hold_allowance = get_hold_allowance
+        # The cost that has started from the queue, with exponential decay until `_drain_time`.
+        self._drained_cost = self._drain_time = 0.0
         self._window: dict[Ticket, float] = {}  # With their start times, ascending.
         self._window_cost = 0
         self._heap: list[tuple[int, int, Ticket]] = []  # By start tag. May hold released tickets.
@@ -128,6 +130,11 @@ class FairQueue:
             self._expire_window()
         return ticket
 
+    def estimate_drain_rate(self, now: float) -> float:
+        """Return the cost that has lately left the queue to run, per second."""
+        decay = math.exp((self._drain_time - now) / DRAIN_RATE_TIME_CONSTANT)
+        return self._drained_cost * decay / DRAIN_RATE_TIME_CONSTANT
+
     def release_ticket(self, ticket: Ticket) -> None:
         self.cost -= ticket.cost
         ticket.flow.cost -= ticket.cost
@@ -147,10 +154,13 @@ class FairQueue:
             self._heap.clear()
 
     def _fill_window(self, now: float) -> None:
+        self._drained_cost = self.estimate_drain_rate(now) * DRAIN_RATE_TIME_CONSTANT
+        self._drain_time = now
         while self.queued_cost and self._window_cost < WINDOW_COST:
             self._virtual_time, _, ticket = heapq.heappop(self._heap)
             if ticket.is_queued:
                 self._dequeue_ticket(ticket)
+                self._drained_cost += ticket.cost
                 self._window[ticket] = now
                 self._window_cost += ticket.cost
                 if ticket.waiter is not None and not ticket.waiter.done():
@@ -159,7 +169,7 @@ class FairQueue:
     def _expire_window(self) -> None:
         """Run again when the oldest request leaves the window, for as long as any is queued."""
         self._timer, now = None, self._runtime.get_time()
-        lag_allowance = ITERATIONS_PER_REQUEST * self._monitor.loop_lag
+        lag_allowance = self._get_hold_allowance()
         while self.queued_cost:
             ticket, start_time = next(iter(self._window.items()))
             hold_time = HOLD_FACTOR * max(ticket.cost, WINDOW_COST) / 1e6

@@ -9,6 +9,10 @@ from topicring.routing.token_bucket import TokenBucket
 
 # A slow minority of the members does not move the median call time, and a general overload does.
 HEDGE_FACTOR = 1.25
+# Calls that wait for a core vary widely, and hedging a third of them would add to that wait. The
+# spread is the distance from the first quartile to the median, which a slow minority leaves alone.
+SPREAD_FACTOR = 6.0
+MAX_HEDGE_FACTOR = 4.0
 MEDIAN_WINDOW = 64
 UPDATE_INTERVAL = 16
 
@@ -35,8 +39,9 @@ class HedgeDelay:
         self._samples_until_update -= 1
         if not self._samples_until_update:
             durations = sorted(self.durations)
-            median = durations[len(durations) // 2]
-            self.seconds = max(HEDGE_FACTOR * median, self._min_seconds)
+            quartile, median = durations[len(durations) // 4], durations[len(durations) // 2]
+            outlier = min(median + SPREAD_FACTOR * (median - quartile), MAX_HEDGE_FACTOR * median)
+            self.seconds = max(HEDGE_FACTOR * median, outlier, self._min_seconds)
             self.margin = max(self.seconds - median, self._min_seconds)
             self._samples_until_update = min(len(durations), UPDATE_INTERVAL)
 

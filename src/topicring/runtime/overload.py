@@ -48,7 +48,7 @@ class OverloadMonitor:
         self._request_count = 0  # Since the timer was last armed.
         self._due_time: float | None = None  # Of the sampling timer, if it is armed.
         self._sample_time = -math.inf
-        self._recent_lag = 0.0
+        self.recent_lag = 0.0  # Like `loop_lag`, but it stays after the last sample.
         self._persistent_lag = 0.0
         self._sustained_lag = 0.0
         self._late_duration = 0.0
@@ -56,7 +56,7 @@ class OverloadMonitor:
     @property
     def loop_lag(self) -> float:
         """The mean of the last few samples, in seconds; 0 after a second without a sample."""
-        return self._recent_lag if self._runtime.get_time() < self._sample_time + 1 else 0.0
+        return self.recent_lag if self._runtime.get_time() < self._sample_time + 1 else 0.0
 
     @property
     def sustained_lag(self) -> float:
@@ -143,13 +143,13 @@ class OverloadMonitor:
         late_duration = self._late_duration + (duration if lag > TARGET_LAG else -duration)
         self._late_duration = min(max(late_duration, 0.0), 2 * ONSET_DURATION)
         self._sample_time = now
-        self._recent_lag += RECENT_WEIGHT * (lag - self._recent_lag)
+        self.recent_lag += RECENT_WEIGHT * (lag - self.recent_lag)
         capped_lag = min(lag, MAX_SAMPLE_LAG)
         self._persistent_lag += PERSISTENT_WEIGHT * (capped_lag - self._persistent_lag)
         self._sustained_lag += PERSISTENT_WEIGHT * (min(lag, TARGET_LAG) - self._sustained_lag)
         share = 1.0
         if self._late_duration > ONSET_DURATION:
-            share = compute_admitted_share(self._persistent_lag, self._recent_lag)
+            share = compute_admitted_share(self._persistent_lag, self.recent_lag)
         self.shed_level = compute_level(share)
         self.reported_level = compute_level(REPORTED_SHARE_FACTOR * share)
 

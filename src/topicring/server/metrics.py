@@ -35,8 +35,8 @@ class Metrics:
     def __init__(self, peer: Peer) -> None:
         self._peer = peer
         self._started_at = peer.runtime.get_time()
-        self.http_traffic = Traffic()  # Of the bodies.
-        self._buffered_requests: list[tuple[str, int, float]] = []
+        self._http_traffic = Traffic()  # Of the bodies.
+        self._buffered_requests: list[tuple[str, int, float, int, int]] = []
         self._buffered_queries: list[tuple[int, int]] = []
         self._recent_fanouts: deque[int] = deque(maxlen=RECENT_QUERY_COUNT)
         self._registry = registry = CollectorRegistry()
@@ -85,8 +85,10 @@ class Metrics:
         ProcessCollector(registry=registry)
         registry.register(self)
 
-    def record_request(self, operation: str, status: int, duration: float) -> None:
-        self._buffered_requests.append((operation, status, duration))
+    def record_request(
+        self, operation: str, status: int, duration: float, received_bytes: int, sent_bytes: int
+    ) -> None:
+        self._buffered_requests.append((operation, status, duration, received_bytes, sent_bytes))
         if len(self._buffered_requests) >= MAX_BUFFERED_REQUESTS:
             self._flush_observations()
 
@@ -112,7 +114,9 @@ class Metrics:
         return generate_latest(self._registry)
 
     def _flush_observations(self) -> None:
-        for operation, status, duration in self._buffered_requests:
+        for operation, status, duration, received_bytes, sent_bytes in self._buffered_requests:
+            self._http_traffic.received_bytes += received_bytes
+            self._http_traffic.sent_bytes += sent_bytes
             labels = operation, status
             if labels not in self._labelled_durations:
                 self._labelled_durations[labels] = self._durations.labels(*labels)
@@ -222,7 +226,7 @@ class Metrics:
             )
             for direction in ("sent", "received")
         )
-        for protocol, traffic in (("peer", self._peer.traffic), ("http", self.http_traffic)):
+        for protocol, traffic in (("peer", self._peer.traffic), ("http", self._http_traffic)):
             sent.add_metric([protocol], traffic.sent_bytes)
             received.add_metric([protocol], traffic.received_bytes)
         yield from (sent, received)

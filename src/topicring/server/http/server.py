@@ -1,6 +1,7 @@
 """The HTTP server, and the steps of every request: route, authenticate, receive, admit, answer."""
 
 import contextlib
+import copy
 import functools
 import logging
 from collections.abc import Sequence
@@ -23,6 +24,7 @@ from topicring.model.errors import (
 )
 from topicring.model.request_id import generate_request_id, parse_request_id
 from topicring.model.topic_space import check_topic_space
+from topicring.runtime.overload import TARGET_LAG
 from topicring.runtime.tasks import TaskSet
 from topicring.server.http.bodies import (
     SMALL_BODY_BYTES,
@@ -58,6 +60,15 @@ SHUTDOWN_TIMEOUT = 2.0
 _EMPTY_BODIES = (b"", b"{}", b"null")  # Some libraries send one with every request.
 
 
+def _check_body(operation: Operation, body: Body) -> None:
+    check_body_size(len(body), operation.max_body_bytes)
+    if not operation.request_type and bytes(body).strip() not in _EMPTY_BODIES:
+        raise InvalidRequestError(
+            f"{operation.method} {operation.path} takes no body, got {len(body)} bytes; "
+            "send its parameters in the query string"
+        )
+
+
 class HttpServer:
     def __init__(
         self,
@@ -71,6 +82,7 @@ class HttpServer:
     ) -> None:
         self._runtime = peer.runtime
         self._admission = peer.coordinator.admission
+        self._overload = self._admission.monitor
         self._verifier = verifier
         self._gossip = peer.gossip
         self._manifest = peer.manifest
@@ -128,24 +140,41 @@ class HttpServer:
             self._finish_call(call, error)
             return
         if not request.is_complete:
-            self._tasks.spawn(self._run_call(call))
+            self._tasks.spawn(self._receive_body(call))
             return
         if operation.try_start is not None:
-            connection.remember_head(request, functools.partial(self._start_call, call))
+            connection.remember_head(request, functools.partial(self._repeat_call, copy.copy(call)))
         body, request.body = request.body, bytearray()
-        self._start_call(call, body)
+        self._start_call(call, body, call.start_time)
 
-    def _start_call(self, routed_head: RoutedRequest, body: Body) -> None:
-        """`routed_head` stays unchanged, because later requests may repeat it."""
-        call, operation = routed_head.__copy__(), routed_head.operation  # type: ignore[attr-defined]
-        call.start_time, call.body = self._runtime.get_time(), body
+    def _repeat_call(self, first_call: RoutedRequest, body: bytes) -> None:
+        call = first_call.__copy__()  # type: ignore[attr-defined]
+        call.start_time = now = self._runtime.get_time()
+        self._start_call(call, body, now)
+
+    def _start_call(self, call: RoutedRequest, body: Body, now: float) -> None:
+        """Admit a request whose `body` is complete, and start it unless it is queued."""
+        operation, call.body, call.body_bytes = call.operation, body, len(body)
         try:
-            if len(body) > operation.max_body_bytes:
-                check_body_size(len(body), operation.max_body_bytes)
-            self._admit_call(call, call.start_time)
-            try_start = operation.try_start
-            if try_start and not call.ticket.is_queued and try_start(call, self._finish_call):
-                return
+            if len(body) > operation.max_body_bytes or not operation.request_type:
+                _check_body(operation, body)
+            # It may have waited in the socket while this process was paused or saturated.
+            if call.request_id:
+                call.timeout -= call.connection.measure_request_age(call.request)
+            elif self._overload.recent_lag > TARGET_LAG and self._overload.is_lagging():
+                call.timeout -= measure_receive_age(call.connection.transport)
+                if call.timeout <= 0 and operation.estimate_demand:
+                    raise OverloadedError(
+                        "the request's timeout passed before this peer could read it"
+                    )
+            call.deadline = now + call.timeout
+            if operation.estimate_demand:
+                decode_body, try_start = operation.decode_body, operation.try_start
+                if decode_body is None or (demand := decode_body(call)) is None:
+                    demand = operation.estimate_demand(len(body), body, call.parameters)
+                ticket = call.ticket = self._admission.admit_request(call.client, demand, now)
+                if try_start and not ticket.is_queued and try_start(call, self._finish_call):
+                    return
         except OverloadedError as error:
             response = self._prepare_response(call, error)
             self._record_response(call, response)
@@ -170,36 +199,8 @@ class HttpServer:
             check_body_encoding(request)
         call.full_timeout, call.client = call.timeout, self._identify_client(call)
 
-    def _admit_call(self, call: RoutedRequest, now: float) -> None:
-        operation = call.operation
-        if (
-            not operation.request_type
-            and call.body
-            and bytes(call.body).strip() not in _EMPTY_BODIES
-        ):
-            raise InvalidRequestError(
-                f"{operation.method} {operation.path} takes no body, got {len(call.body)} bytes; "
-                "send its parameters in the query string"
-            )
-        # It may have waited in the socket while this process was paused or saturated.
-        if call.request_id:
-            call.timeout -= call.connection.measure_request_age(call.request)
-        elif self._admission.monitor.is_lagging():
-            call.timeout -= measure_receive_age(call.connection.transport)
-        call.deadline = now + call.timeout
-        if operation.estimate_demand:
-            if call.timeout <= 0 and not call.request_id:
-                raise OverloadedError("the request's timeout passed before this peer could read it")
-            decode_body = operation.decode_body
-            if decode_body is None or (demand := decode_body(call)) is None:
-                demand = operation.estimate_demand(len(call.body), call.body, call.parameters)
-            call.ticket = self._admission.admit_request(call.client, demand, now)
-
     async def _run_call(self, call: RoutedRequest) -> None:
         try:
-            if not call.deadline:
-                await self._receive_body(call)
-                self._admit_call(call, self._runtime.get_time())
             if call.ticket is not None and call.ticket.is_queued:
                 await call.ticket.wait_for_turn(call.timeout)
             if call.claims is not None:
@@ -215,15 +216,20 @@ class HttpServer:
 
     async def _receive_body(self, call: RoutedRequest) -> None:
         operation, request = call.operation, call.request
-        # llhttp accepts any number of leading zeros, and `int` at most 4,300 digits.
-        declared_bytes = int(request.get_header(b"content-length").lstrip("0") or 0)
-        check_body_size(declared_bytes, operation.max_body_bytes)
-        # Refuse before the transfer, but hold no admission during it: the client sets its pace.
-        if operation.estimate_demand:
-            demand = operation.estimate_demand(declared_bytes, b"", {})
-            self._admission.check_limits(call.client, demand, self._runtime.get_time())
-        max_bytes = operation.max_body_bytes
-        call.body = await receive_body(call.connection, request, max_bytes, self._budget)
+        try:
+            # llhttp accepts any number of leading zeros, and `int` at most 4,300 digits.
+            declared_bytes = int(request.get_header(b"content-length").lstrip("0") or 0)
+            check_body_size(declared_bytes, operation.max_body_bytes)
+            # Refuse before the transfer, but hold no admission during it: the client sets its pace.
+            if operation.estimate_demand:
+                demand = operation.estimate_demand(declared_bytes, b"", {})
+                self._admission.check_limits(call.client, demand, self._runtime.get_time())
+            max_bytes = operation.max_body_bytes
+            body = await receive_body(call.connection, request, max_bytes, self._budget)
+        except Exception as error:
+            self._finish_call(call, error)
+        else:
+            self._start_call(call, body, self._runtime.get_time())
 
     def _finish_call(self, call: RoutedRequest, outcome: Response | Exception) -> None:
         response = self._prepare_response(call, outcome)
@@ -237,7 +243,6 @@ class HttpServer:
         """Also release what the call holds, since the client sets the pace of the response."""
         if call.ticket is not None:
             self._admission.release_request(call.ticket)
-        self._metrics.http_traffic.received_bytes += len(call.body)
         call.ticket, call.body = None, b""
         if isinstance(outcome, Response):
             response = outcome
@@ -265,8 +270,9 @@ class HttpServer:
 
     def _record_response(self, call: RoutedRequest, response: Response) -> None:
         duration = self._runtime.get_time() - call.start_time
-        self._metrics.record_request(call.operation.name, response.status, duration)
-        self._metrics.http_traffic.sent_bytes += len(response.body)
+        self._metrics.record_request(
+            call.operation.name, response.status, duration, call.body_bytes, len(response.body)
+        )
 
     def _identify_client(self, call: RoutedRequest) -> str:
         """A read needs no token, so an invalid one only leaves the client with its address."""
