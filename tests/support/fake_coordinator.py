@@ -101,6 +101,9 @@ class FakeLink:
         health.suspected_until = math.inf if self.name in self.endpoint.suspected_names else None
         return health
 
+    def is_overdue(self):
+        return False
+
     def send_request(self, method, body, call):
         peer, timeout = call.argument.peer, call.deadline - call.argument.send_time
         request = method.decode_request(body)
@@ -154,6 +157,9 @@ class FakeEndpoint:
 
     def watch_blocked_links(self, callback):
         """No link is ever blocked."""
+
+    def report_late_call(self, name):
+        """No call takes a relay."""
 
     def has_backlog(self, peer):
         return False

@@ -296,6 +296,8 @@ class Fanout(Generic[Request, Reply]):
             return
         if choice:
             record, peer = choice
+            for name in subrequest.pending_names:
+                self._context.endpoint.report_late_call(name)
             delay = self._hedge_delay.seconds
             if not self._context.replicas.is_direct(peer):
                 delay += self._context.endpoint.get_round_trip(peer) or delay

@@ -58,7 +58,7 @@ class ReplicaSelector:
             elif link.health.suspected_until is None:
                 if not (load := link.pending_count + partner.added_load):
                     return partner
-                if load < least_load:
+                if load < least_load and not link.is_overdue():
                     best_partner, least_load = partner, load
         return best_partner
 
@@ -94,9 +94,9 @@ class ReplicaSelector:
         endpoint, paths = self._endpoint, self._topology.get_paths(record)
 
         def rank_member(member: Member) -> tuple[bool, bool, bool, bool, int]:
-            peer = member.peer
+            peer, link = member.peer, endpoint.get_link(member.peer.name)
             return (
-                endpoint.is_suspected(peer),
+                endpoint.is_suspected(peer) or (link is not None and link.is_overdue()),
                 not record.load.is_healthy(member.id),
                 peer.region != self._region,
                 not endpoint.is_connected(peer),

@@ -1,7 +1,7 @@
 """This peer's position in the topology: its partners in other groups, and the paths via them."""
 
 import random
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 import msgspec
 import xxhash
@@ -77,26 +77,51 @@ class Topology:
             return None
         if _is_listed(record, self._local.name):
             return self._find_relay_to_sibling(target)
+        # A link to a silent host looks healthy for seconds, and an impaired member answers pings.
+        hosts, unhealthy, silent = self._endpoint.find_silent_hosts(), set(), set()
+        for group in filter(
+            None, (record, self._range_map.get_record(self._gossip.local_group_id))
+        ):
+            load = group.load
+            if load.unreachable_ids or load.impairments:
+                unhealthy |= {m.peer.name for m in group.members if not load.is_healthy(m.id)}
+            if hosts:
+                silent |= {m.peer.name for m in group.members if m.peer.host in hosts}
+        for excluded_names in (silent and silent | unhealthy, unhealthy):
+            if excluded_names and (
+                relay := self._choose_relay(record, target, is_relayed, excluded_names)
+            ):
+                return relay
+        return self._choose_relay(record, target, is_relayed, ())
+
+    def _choose_relay(
+        self,
+        record: RangeRecord,
+        target: PeerInfo,
+        is_relayed: bool,
+        excluded_names: Container[str],
+    ) -> PeerInfo | None:
+        def filter_relays(members: Sequence[Member]) -> list[PeerInfo]:
+            return self._filter_relays([m for m in members if m.peer.name not in excluded_names])
+
         paths, choose = self.get_paths(record), self._rng.choice
-        partners = [
-            member.peer for member in paths.linked if not self._endpoint.has_failed(member.peer)
-        ]
+        partners = [each.peer for each in paths.linked if not self._endpoint.has_failed(each.peer)]
         is_partner = any(peer.name == target.name for peer in partners)
-        siblings = [] if is_relayed else self._filter_relays(self.list_linked_siblings())
+        siblings = [] if is_relayed else filter_relays(self.list_linked_siblings())
         if siblings and target.region == self._local.region and not is_partner:
             # The caller may be avoiding this peer's partners, which this path does not involve.
             names = [peer.name for peer in self._pair_with(record).get(target.name, ())]
             if relays := [peer for peer in siblings if peer.name in names]:
                 return choose(relays)
-        if record.load.impairments:  # Such a member answers pings, but may drop large frames.
-            healthy = [member for member in paths.linked if record.load.is_healthy(member.id)]
-            if relays := self._filter_relays(healthy):
-                return choose(relays)
-        if relays := self._filter_relays(paths.linked) or self._filter_relays(paths.relayed):
+        if relays := filter_relays(paths.linked) or filter_relays(paths.relayed):
             return choose(relays)
         if is_relayed and paths.linked and target.name not in paths.partner_names:
             partners = partners or [paths.linked[0].peer]
-        partners = [peer for peer in partners if not self._endpoint.is_avoided_as_relay(peer)]
+        partners = [
+            peer
+            for peer in partners
+            if not (peer.name in excluded_names or self._endpoint.is_avoided_as_relay(peer))
+        ]
         if partners or is_partner:  # The topology lacks this link, so it would be dialed anyway.
             return None if is_partner else partners[0]
         if not (is_relayed or self._gossip.local_members):  # A joining peer has a link to a seed.

@@ -41,6 +41,7 @@ class Endpoint:
         self._pool.negotiator.on_replacement = self._handle_replacement
         self._forwarder = Forwarder(self._pool)
         self._remotes = self._pool.remotes
+        self._late_links: dict[str, Link] = {}  # By peer name.
 
     async def announce_startup(self) -> None:
         """Listen, but answer only `probe_startup` until `start`."""
@@ -240,6 +241,18 @@ class Endpoint:
         if remote is None or remote.health.suspected_until is None:
             return False
         return remote.health.is_suspected(self._get_time())
+
+    def report_late_call(self, name: str) -> None:
+        """Record that a call to the peer `name` has been hedged."""
+        if (link := self.get_link(name)) is not None:
+            self.find_silent_hosts()  # Drops the links that have since replied or closed.
+            link.mark_late()
+            self._late_links[name] = link
+
+    def find_silent_hosts(self) -> set[str]:
+        """Return the hosts of the peers that have sent nothing since a call that was hedged."""
+        self._late_links = {name: link for name, link in self._late_links.items() if link.is_late()}
+        return {link.peer.host for link in self._late_links.values()}
 
     def is_avoided_as_relay(self, peer: PeerInfo) -> bool:
         remote = self._remotes.get(peer.name)

@@ -6,6 +6,7 @@ then stops calling too, and closes the connection once its own pending calls hav
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from typing import Any, Protocol
 
@@ -50,6 +51,7 @@ SUSPECTED_AFTER = 1.0
 STALLED_AFTER = 1.5
 FAILED_AFTER = 5.0
 BULK_FAILED_AFTER = 30.0  # A reset discards megabytes.
+OVERDUE_AFTER = 0.25  # Longer than a round trip to another region.
 
 _REPLAY_WINDOW = 256
 _REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
@@ -82,6 +84,7 @@ class Link:
         "_has_remote_finished",
         "_highest_request_id",
         "_last_call_id",
+        "_late_since",
         "_missing_requests",
         "_overload",
         "_owner",
@@ -134,11 +137,24 @@ class Link:
         self._has_remote_finished = False
         self._unanswered_count = 0  # Frames that expect traffic, since the last received frame.
         self._unanswered_since = 0.0
+        self._late_since = -math.inf  # The value of `_unanswered_since` at the last `mark_late`.
         self._ping_sequence = 0
         self._ping_sent_at: float | None = None  # Of the last ping, while it is unanswered.
         self._probe_timer: asyncio.TimerHandle | None = None
         self._silence = 0.0  # The seconds for which the current probe has seen no progress.
         self._ping_waiters: tuple[tuple[int, asyncio.Future[bool]], ...] = ()
+
+    def mark_late(self) -> None:
+        """Record that a caller has stopped waiting. The next received frame ends `is_late`."""
+        self._late_since = self._unanswered_since
+
+    def is_late(self) -> bool:
+        is_silent = self._unanswered_count > 0 and not self.is_closed
+        return is_silent and self._late_since == self._unanswered_since
+
+    def is_overdue(self) -> bool:
+        """Return whether it has been late for so long that any other path is better."""
+        return self.is_late() and self._get_time() > self._late_since + OVERDUE_AFTER
 
     def get_queued_bytes(self) -> int:
         return self._connection.get_queued_bytes()
