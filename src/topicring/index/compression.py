@@ -9,7 +9,7 @@ import zstandard
 
 from topicring.index.spans import Offsets, Spans
 
-DICTIONARY_BYTES = 112 << 10
+DICTIONARY_BYTES = 32 << 10  # 112 KiB compressed no better.
 SAMPLE_BYTES = 4 << 20
 _LEVEL = 1
 _HOLDOUT_STEP = 8  # One sample in this many measures a dictionary, and does not train it.
@@ -24,6 +24,7 @@ class Dictionary:
         self.data = data
         self.ratio = ratio  # The compressed size over the original one, when it was trained.
         self._parsed = zstandard.ZstdCompressionDict(data)
+        self._parsed.precompute_compress(level=_LEVEL)
         self._local = threading.local()  # A decompressor is not thread-safe.
 
     def compress_payloads(self, payloads: Spans) -> Spans:

@@ -30,7 +30,7 @@ _COLD_READ_WORK = 250  # Of a cached payload.
 _MAX_PAGE_GROWTH = 8
 _MAX_PAGE_ROWS = 1 << 16
 # A page's payloads are read in parts of this size, or of k, so that few are read in vain.
-_PART_ROWS = 128
+_PART_ROWS = 32
 _HIT_BYTES = HIT_DTYPE.itemsize
 
 
