@@ -23,7 +23,7 @@ from topicring.model.vectors import Vectors
 from topicring.storage.files import StoredFile
 
 # A merge needs about one segment of spare memory and disk, so these bound both.
-MAX_SEGMENT_ROWS = 1 << 19
+MAX_SEGMENT_ROWS = 5 << 16
 MAX_SEGMENT_BYTES = 1 << 29  # Of its rows as a batch encodes them.
 MAX_SEGMENT_VECTOR_BYTES = 64 << 20  # A build holds them in memory, even if they are cold.
 _MAX_READ_BYTES = 2 << 20

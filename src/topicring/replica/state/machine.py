@@ -108,7 +108,8 @@ class RangeMachine:
 
     def _prune_unacknowledged(self) -> None:
         limit = self.get_acknowledged_index()
-        self.unacknowledged = {i: each for i, each in self.unacknowledged.items() if i > limit}
+        if next(iter(self.unacknowledged), sys.maxsize) <= limit:  # The indices ascend.
+            self.unacknowledged = {i: each for i, each in self.unacknowledged.items() if i > limit}
 
     def _track_write(self, write: Write, index: int) -> None:
         """Call before `write` is applied."""
