@@ -173,6 +173,11 @@ end:
         handoff.staged_version[0] = source.version;
         propose_step(STAGE_ALL)
     }
+    :: d_step {  /* The target was founded with the rows as of Begin, so no scan follows. */
+        IS_IN(target, RESERVED) && target.stage_count == 0 && !IS_PROPOSED(STAGE_ALL) ->
+        target.version = handoff.staged_version[0];
+        propose_step(STAGE_ALL)
+    }
     :: d_step {
         IS_PROPOSED(STAGE_ALL) && IS_IN(target, RESERVED) && target.stage_count == 0 ->
         target.version = handoff.staged_version[0];
@@ -235,7 +240,8 @@ end:
         handoffs[handoff_count].source_generation = self.generation;
         handoffs[handoff_count].target_generation = groups[target_id].generation - staleness;
         handoffs[handoff_count].is_claimed = groups[target_id].has_claimed;
-        handoffs[handoff_count].proposed = BIT(RESERVE) | BIT(ABORT)
+        handoffs[handoff_count].proposed = BIT(RESERVE) | BIT(ABORT);
+        handoffs[handoff_count].staged_version[0] = self.version  /* Founders of a split keep it. */
     }
     od
 }

@@ -103,4 +103,25 @@ async def test_absent_peer_is_removed_once_the_log_is_trimmed_past_it(controller
     assert get_absent_names(controller) == ["p5"]
     with mock.patch.object(tracker, "_UNREACHABLE_RETENTION_BYTES", 1000):
         await asyncio.sleep(5.0)
+        assert get_absent_names(controller) == ["p5"]
+        leader = get_leader(controller)
+        await leader.process.run(leader.replica.log.request_checkpoint())  # It exceeds the state.
+        await asyncio.sleep(5.0)
     assert len(get_leader(controller).replica.log.configuration.members) == 5
+
+
+@define_script_test(6, initial_row_count=4000, has_small_files=True)
+async def test_absent_member_stays_while_the_leaders_disk_has_its_entries(controller):
+    node = controller.get_voters(controller.get_group_ids()[0])[1]
+    with expect_no_copy([node]):
+        last_index = node.replica.log.last_index
+        node.kill()
+        leader = get_leader(controller)
+        key = controller.get_key(leader.replica.state.interval)
+        for _ in range(round(2 * ABSENT_AFTER)):
+            await controller.update_key(key, leader)
+            await asyncio.sleep(1.0)
+        assert leader.drive.image.replica.snapshot.point.index > last_index
+        assert get_absent_names(controller) == [node.name]
+        node.start()
+        await controller.exchange.wait_until(lambda: node.is_ready)

@@ -63,9 +63,10 @@ class Group:
         return list_keys(self.state.table.scan(interval, 100_000))
 
 
-def generate_rows(count, seed=0, publisher="alice"):
+def generate_rows(count, seed=0, publisher="alice", metadata=None):
     vectors = np.random.default_rng(seed).random((count, MANIFEST.dimensions), np.float32)
-    rows = build_batch(MANIFEST, publisher, vectors, [f"source-{i}" for i in range(count)])
+    sources = [f"source-{i}" for i in range(count)]
+    rows = build_batch(MANIFEST, publisher, vectors, sources, metadata and [metadata] * count)
     return rows.take(sort_unique_keys(rows.keys)[0])
 
 

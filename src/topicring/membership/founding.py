@@ -21,6 +21,7 @@ from topicring.model.ring import (
 )
 from topicring.model.slots import assign_slots
 from topicring.protocol.membership_messages import (
+    CREATE_FILLED_GROUP,
     CREATE_GROUP,
     OFFER_MEMBERSHIP,
     RESERVE_FOUNDER,
@@ -201,13 +202,14 @@ async def request_offer(
     )
 
 
-async def create_group(endpoint: Endpoint, request: FoundRequest) -> None:
+async def create_group(endpoint: Endpoint, request: FoundRequest, has_rows: bool = False) -> None:
     """Return once every member has stored the new group."""
+    method = CREATE_FILLED_GROUP if has_rows else CREATE_GROUP
 
     async def deliver_request(peer: PeerInfo) -> None:
         for attempts_left in reversed(range(FOUND_ATTEMPT_COUNT)):
             try:
-                await endpoint.call(peer, CREATE_GROUP, request, CALL_TIMEOUT)
+                await endpoint.call(peer, method, request, CALL_TIMEOUT)
                 return
             except CallError:
                 if not attempts_left:

@@ -52,6 +52,7 @@ from topicring.replica.state.snapshot import RangeCapture, convert_stream
 from topicring.runtime.tasks import Signal, TaskSet
 from topicring.storage.disk import Identity, StoredReplica
 from topicring.storage.errors import CorruptDataError, DiskFailedError
+from topicring.storage.files import Content
 from topicring.transport.hello import DuplicateNameError
 
 logger = logging.getLogger(__name__)
@@ -106,7 +107,7 @@ class MembershipLifecycle:
         self._removal: asyncio.Task[bool] | None = None  # Makes way for an invitation.
         self._offered_id: MemberId | None = None
         self._offer_expiry = 0.0
-        self._founding: tuple[FoundRequest, MemberId] | None = None
+        self._founding: tuple[FoundRequest, MemberId, Content | None] | None = None
         self._recovered_group: _RecoveredGroup | None = None
         self._recovered_intervals: list[Interval] = []  # Of the fenced copy that it last gave up.
         self._leave_count = 0  # Of the `leave` calls in progress.
@@ -271,11 +272,17 @@ class MembershipLifecycle:
         self._offer_expiry = runtime.get_time() + OFFER_LIFETIME
         return self._offered_id
 
-    async def create_group(self, request: FoundRequest) -> None:
-        """Become a founder. The sender has committed this peer's removal from its last group."""
+    async def create_group(
+        self, request: FoundRequest, content: Content | None = None, *, needs_content: bool = False
+    ) -> None:
+        """Become a founder. The sender has committed this peer's removal from its last group.
+
+        `content` is the group's first state. Without it, that has no rows.
+        """
         member_ids = [member.id for member in request.members]
-        if self._offered_id is not None and self._offered_id in member_ids:
-            self._founding, self._offered_id = (request, self._offered_id), None
+        is_complete = content is not None or not needs_content
+        if self._offered_id is not None and self._offered_id in member_ids and is_complete:
+            self._founding, self._offered_id = (request, self._offered_id, content), None
             self._changed.notify()
             if self.current:
                 identity, position = self.current.replica.identity, request.removal_position
@@ -593,16 +600,18 @@ class MembershipLifecycle:
         await self.tombstones.record_membership(identity.group_id, admission)
         await self._open_replica(await create_learner(self._context.disk, identity, configuration))
 
-    async def _store_group(self, request: FoundRequest, member_id: MemberId) -> None:
+    async def _store_group(
+        self, request: FoundRequest, member_id: MemberId, content: Content | None
+    ) -> None:
         state = RangeState(self._context.manifest)
         if request.incoming is None:
             state.interval, state.generation = KEY_SPACE, 1
         state.incoming = request.incoming
         identity = Identity(request.ring_id, request.group_id, member_id)
-        chunks = RangeCapture(state).export_chunks()
+        content = content or Content(RangeCapture(state).export_chunks())
         try:
             await self._open_replica(
-                await create_founder(self._context.disk, identity, request.members, chunks)
+                await create_founder(self._context.disk, identity, request.members, *content)
             )
         finally:
             self._founding = None

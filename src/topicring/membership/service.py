@@ -11,6 +11,7 @@ from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.errors import ForbiddenError
 from topicring.model.ring import GroupId, Member, MemberId, PeerInfo
 from topicring.protocol import membership_messages
+from topicring.protocol.handoff_messages import KEEP_SPLIT_ROWS, SPLIT_ROWS_TIMEOUT, PhaseRequest
 from topicring.protocol.membership_messages import (
     ClaimReply,
     JoinReply,
@@ -21,6 +22,7 @@ from topicring.protocol.membership_messages import (
 from topicring.protocol.method import Sender
 from topicring.protocol.replica_messages import IS_CURRENT, Redirect
 from topicring.replica.context import ReplicaContext
+from topicring.replica.handoff.split_rows import SplitRows
 from topicring.replica.service import ReplicaService
 
 
@@ -32,8 +34,12 @@ class MembershipService:
         self._endpoint = endpoint
         self._membership = membership
         self._replicas = replicas
+        self._disk = context.disk
+        self._split_rows = SplitRows()
         endpoint.register(membership_messages.OFFER_MEMBERSHIP, self._handle_offer)
         endpoint.register(membership_messages.CREATE_GROUP, self._handle_founding)
+        endpoint.register(KEEP_SPLIT_ROWS, self._handle_split_rows)
+        endpoint.register(membership_messages.CREATE_FILLED_GROUP, self._handle_filled_founding)
         endpoint.register(membership_messages.JOIN_GROUP, self._handle_join)
         endpoint.register(membership_messages.GET_MEMBER_STATUS, self._handle_member_status)
         endpoint.register(membership_messages.NOTIFY_REMOVAL, self._handle_removal_notice)
@@ -61,7 +67,30 @@ class MembershipService:
         return self._membership.offer_member_id(request.current_member_id)
 
     async def _handle_founding(self, request: membership_messages.FoundRequest, _: Sender) -> bool:
+        if request.incoming:
+            self._split_rows.take_content(request.incoming.handoff.id)
         await self._membership.create_group(request)
+        return True
+
+    async def _handle_split_rows(self, request: PhaseRequest, _: Sender) -> bool:
+        if (replica := self._replicas.get_replica(request.group_id)) is None:
+            return False
+        replica.log.request_commit_index()
+        await replica.changed.wait_for(
+            lambda: replica.log.applied_index >= request.begin_index, SPLIT_ROWS_TIMEOUT
+        )
+        if (split := replica.split_capture) is None or split.handoff_id != request.handoff_id:
+            return False
+        await self._split_rows.keep_capture(self._disk, split)
+        return True
+
+    async def _handle_filled_founding(
+        self, request: membership_messages.FoundRequest, _: Sender
+    ) -> bool:
+        content = (
+            self._split_rows.take_content(request.incoming.handoff.id) if request.incoming else None
+        )
+        await self._membership.create_group(request, content, needs_content=True)
         return True
 
     async def _handle_join(

@@ -12,6 +12,7 @@ from topicring.protocol.steps import SourcePhase, TargetStep
 STEP_TIMEOUT = 12.0
 # Writes may be frozen, so a step without rows is soon repeated through another member.
 SMALL_STEP_TIMEOUT = 2.0
+SPLIT_ROWS_TIMEOUT = 6.0  # Well within the lifetime of the founders' offers.
 
 
 class HandoffRefusedError(TopicringError):
@@ -42,6 +43,8 @@ class PhaseReply(msgspec.Struct, array_like=True, tag=1):
 PROPOSE_STEP: Method[StepRequest, StepReply | Redirect] = Method(
     30, StepRequest, StepReply | Redirect, is_bulk=True
 )
+# To a founder of a split's target. True once it keeps the rows as of Begin. From version 6.
+KEEP_SPLIT_ROWS: Method[PhaseRequest, bool] = Method(173, PhaseRequest, bool)
 GET_PHASE: Method[PhaseRequest, PhaseReply | Redirect] = Method(
     31, PhaseRequest, PhaseReply | Redirect, may_forward=True
 )

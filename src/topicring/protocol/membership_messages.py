@@ -108,6 +108,8 @@ OFFER_MEMBERSHIP: Method[OfferRequest, MemberId] = Method(50, OfferRequest, Memb
 # another command has reserved it. Needs protocol version 5.
 RESERVE_FOUNDER: Method[int, list[str] | None] = Method(160, int, list[str] | None)
 CREATE_GROUP: Method[FoundRequest, bool] = Method(51, FoundRequest, bool)
+# The same, with the rows of `KEEP_SPLIT_ROWS`.
+CREATE_FILLED_GROUP: Method[FoundRequest, bool] = Method(174, FoundRequest, bool)
 JOIN_GROUP: Method[JoinRequest, JoinReply | Redirect] = Method(
     52, JoinRequest, JoinReply | Redirect, may_forward=True
 )

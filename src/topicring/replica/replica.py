@@ -17,9 +17,11 @@ from topicring.protocol.commands import (
     encode_command,
 )
 from topicring.protocol.replica_messages import Deletion, Registration
+from topicring.protocol.steps import Begin
 from topicring.raft.driver.log import ReplicatedLog
 from topicring.replica.compactor import Compactor
 from topicring.replica.context import ReplicaContext
+from topicring.replica.handoff.split_rows import SplitCapture, capture_split
 from topicring.replica.meter import RateMeter
 from topicring.replica.space import SpaceMonitor
 from topicring.replica.state.machine import RangeMachine
@@ -75,6 +77,8 @@ class Replica:
         self.range_map = context.directory.range_map
         self.space = SpaceMonitor(context, self.log, self.machine, on_failure)
         self.is_closed = False
+        self.split_capture: SplitCapture | None = None
+        self._peer_name = context.endpoint.local.name
         self._on_failure = on_failure
         self.search_meter = RateMeter(context.runtime.get_time())
         self.is_growth_limited = False  # The range awaits several splits.
@@ -208,9 +212,17 @@ class Replica:
         self._compactor.record_command(command)
         self.space.record_command(command)
         if type(command) is not Write:
+            self._track_split(command)
             self.log.control_changed.notify()
         elif command.row_count > 1 and self.is_serving_queries:
             self.state.table.is_searched = True  # Even if this member only coordinates them.
+
+    def _track_split(self, command: DecodedCommand) -> None:
+        outgoing = self.state.outgoing
+        if outgoing is None:
+            self.split_capture = None
+        elif type(command) is Begin and outgoing.begin_index == self.log.applied_index + 1:
+            self.split_capture = capture_split(self.state, self._peer_name)
 
     def _summarize_handoff(self) -> HandoffSummary | None:
         handoff = self.state.handoff

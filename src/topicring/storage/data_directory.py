@@ -119,6 +119,10 @@ class DataDirectory:
     def write_files(self, function: Callable[[FileStore], T]) -> asyncio.Future[T]:
         return self._submit_unchecked("write_files", Lane.BACKGROUND, partial(function, self.files))
 
+    async def stage_files(self, files: Sequence[StoredFile]) -> list[StoredFile]:
+        operation = partial(self._store.stage_files, files)
+        return await self._submit("stage_files", Lane.BACKGROUND, operation)
+
     def limit_old_logs(self, spare_bytes: int, max_bytes: int, needed_index: int | None) -> None:
         self._store.history.set_limits(spare_bytes, max_bytes, needed_index)
 
@@ -127,6 +131,9 @@ class DataDirectory:
     ) -> StoredEntries | None:
         operation = partial(self._store.read_entries, previous_index, last_index, max_bytes)
         return await self._submit_unchecked("read_entries", Lane.BACKGROUND, operation)
+
+    def get_first_index(self) -> int:
+        return self._store.get_first_index()
 
     def list_files(self) -> list[StoredFile]:
         return self._store.list_files()

@@ -132,6 +132,9 @@ class Disk(Protocol):
     def write_files(self, function: Callable[[FileStore], T]) -> asyncio.Future[T]:
         """Call `function` on the disk's background thread, where it delays no read or append."""
 
+    async def stage_files(self, files: Sequence[StoredFile]) -> list[StoredFile]:
+        """Return other references to `files`, which `create` can link even after `delete`."""
+
     def limit_old_logs(self, spare_bytes: int, max_bytes: int, needed_index: int | None) -> None:
         """Keep `spare_bytes` of the logs that checkpoints replace, until the next `load`.
 
@@ -145,6 +148,9 @@ class Disk(Protocol):
 
         All up to `last_index` must be committed and stored.
         """
+
+    def get_first_index(self) -> int:
+        """Return the lowest `previous_index` that `read_entries` can serve."""
 
     def list_files(self) -> list[StoredFile]:
         """Return the files of the stored snapshot."""

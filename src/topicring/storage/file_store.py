@@ -153,12 +153,23 @@ class DiskFileStore:
         self._lock = threading.Lock()
 
     def create_file(self) -> DiskFile:
-        with translate_errors(self.data_directory), self._lock:
-            self._check_directory()
-            if self._file_system.find_status(self.staging_directory) is None:
-                self._file_system.create_directory(self.staging_directory)
-            path = f"{self.staging_directory}/{next(self._numbers)}"
+        with translate_errors(self.data_directory):
+            path = self._choose_staged_path()
             return DiskFile(self, self._file_system.create_file(path), path)
+
+    def stage_link(self, file: StoredFile, directory: str) -> StoredFile:
+        """Return `file` under a staged name of its own, if it is staged or in `directory`."""
+        if not isinstance(file, DiskFile) or file.has_failed_sync:
+            return file
+        source_path = file.staged_path or f"{directory}/{file.ref.name}"
+        if not is_at_path(self._file_system, file.handle.inode, source_path):
+            return file
+        file.sync()
+        if not self._try_link(source_path, path := self._choose_staged_path()):
+            return file
+        link = DiskFile(self, file.handle, None)
+        link.ref, link.staged_path, link.damage = file.ref, path, file.damage
+        return link
 
     def open_file(self, directory: str, ref: FileRef) -> DiskFile:
         path = f"{directory}/{ref.name}"
@@ -224,6 +235,13 @@ class DiskFileStore:
 
     def delete_staged_files(self) -> None:
         delete_tree(self._file_system, self.staging_directory)
+
+    def _choose_staged_path(self) -> str:
+        with self._lock:
+            self._check_directory()
+            if self._file_system.find_status(self.staging_directory) is None:
+                self._file_system.create_directory(self.staging_directory)
+            return f"{self.staging_directory}/{next(self._numbers)}"
 
     def _try_link(self, source_path: str, path: str) -> bool:
         with use_temporary_path(self._file_system, path) as temporary_path:

@@ -6,6 +6,7 @@ disappears by a rename. Of the directories `replica-<number>`, the highest is th
 
 import contextlib
 import dataclasses
+import sys
 import threading
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
@@ -153,6 +154,13 @@ class ReplicaStore:
             logs = [*self.history.logs, self._get_log()]
             return read_entries(logs, previous_index, last_index, max_bytes)
         return None
+
+    def get_first_index(self) -> int:
+        log = next(iter(self.history.logs), self._log)
+        return log.header.point.index if log else sys.maxsize
+
+    def stage_files(self, files: Sequence[StoredFile]) -> list[StoredFile]:
+        return [self._file_store.stage_link(file, self._directory) for file in files]
 
     def has_excess_logs(self) -> bool:
         return (log := self._log) is not None and bool(

@@ -249,7 +249,7 @@ class ModelGroup:
 class ModelHandoffDriver(HandoffDriver):
     """The steps from Freeze to Activate take no time, so no handoff is left half committed."""
 
-    async def transfer_interval(self, outgoing):
+    async def transfer_interval(self, outgoing, later_writes=None):
         source, handoff = self._replica, outgoing.handoff
         model = source.model
         target = await self._wait_for_target(handoff, STEP_TIMEOUT)
@@ -266,6 +266,9 @@ class ModelHandoffDriver(HandoffDriver):
         # As with the product's handoff, each side has the other's record at once.
         source.range_map.merge_record(target.range_map.get_record(target.id))
         model.record_handoff(source, target, handoff.interval)
+
+    async def keep_split_rows(self, outgoing):
+        return False
 
     async def resume_handoff(self, outgoing):
         await self.finish_handoff(outgoing.handoff)

@@ -38,7 +38,6 @@ from topicring.model.ring import (
     get_live_members,
 )
 from topicring.model.slots import assign_slots
-from topicring.protocol.commands import encode_command
 from topicring.protocol.handoff_messages import STEP_TIMEOUT
 from topicring.protocol.membership_messages import (
     CLAIM_EDGE,
@@ -307,16 +306,22 @@ class Rebalancer:
         )
         target = Participant(generate_id(self._runtime.rng), 0, assign_slots(founders))
         handoff = Handoff(generate_id(self._runtime.rng), edge, _build_participant(own), target)
-        await self._reconfigurator.remove_learners(
-            learners, encode_command(Begin(handoff.id, handoff))
-        )
-        outgoing = self._driver.get_outgoing(handoff)
-        # The new group starts out reserved, so it dissolves if the handoff aborts.
-        incoming = Incoming(handoff, outgoing.begin_index)
-        ring_id, position = self._replica.identity.ring_id, self._replica.log.configuration_position
-        request = FoundRequest(ring_id, target.group_id, target.members, incoming, position)
-        await create_group(self._endpoint, request)
-        await self._driver.transfer_interval(outgoing)
+        with self._driver.capture_writes() as writes:
+            await self._replica.propose(Begin(handoff.id, handoff), STEP_TIMEOUT)
+            outgoing = self._driver.get_outgoing(handoff)
+            has_rows = await self._driver.keep_split_rows(outgoing)
+            await self._reconfigurator.remove_learners(learners)
+            # The new group starts out reserved, so it dissolves if the handoff aborts.
+            incoming, log = Incoming(handoff, outgoing.begin_index), self._replica.log
+            request = FoundRequest(
+                self._replica.identity.ring_id,
+                target.group_id,
+                target.members,
+                incoming,
+                log.configuration_position,
+            )
+            await create_group(self._endpoint, request, has_rows)
+            await self._driver.transfer_interval(outgoing, writes if has_rows else None)
         await self._driver.finish_handoff(handoff)
 
     async def _resolve_handoff(self, outgoing: Outgoing) -> None:

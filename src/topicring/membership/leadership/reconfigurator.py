@@ -168,14 +168,13 @@ class Reconfigurator:
         finally:
             self._is_splitting = False
 
-    async def remove_learners(self, learners: Sequence[Member], command: bytes = b"") -> None:
-        """Commit the removal of `learners`, and `command` in the same entry."""
+    async def remove_learners(self, learners: Sequence[Member]) -> None:
         removed_ids = {learner.id for learner in learners}
         async with self._change_lock:
             members = self._log.configuration.members
             if any(member.is_voter and member.id in removed_ids for member in members):
                 raise UnavailableError("a learner was promoted before its removal")
-            await self._change_members([m for m in members if m.id not in removed_ids], command)
+            await self._change_members([m for m in members if m.id not in removed_ids])
 
     async def commit_on_majority(self, command: bytes) -> object:
         """Return the result of `command` once it is applied, even on fewer than 3 disks."""
@@ -279,7 +278,7 @@ class Reconfigurator:
             peer = msgspec.structs.replace(peer, version=min(peer.version, member.peer.version))
         return msgspec.structs.replace(member, peer=peer)
 
-    async def _change_members(self, members: Sequence[Member], command: bytes = b"") -> None:
+    async def _change_members(self, members: Sequence[Member]) -> None:
         """Return once `members` is applied, and any removed member's copy is redundant."""
         removed_ids = {m.id for m in self._log.configuration.members} - {m.id for m in members}
         states, voter_ids = self.get_states(), _get_voter_ids(members)
@@ -287,7 +286,7 @@ class Reconfigurator:
             if state.member.is_voter and state.member.id not in voter_ids:
                 cause = find_demotion_cause(state, states)
                 logger.info("demoting %s: %s", state.member.peer.name, cause)
-        await self._log.change_members(tuple(members), command)
+        await self._log.change_members(tuple(members), b"")
         voters = [member.peer.name for member in members if member.is_voter]
         logger.info("voters are %s, with %d learners", ",".join(voters), len(members) - len(voters))
         if removed_ids:

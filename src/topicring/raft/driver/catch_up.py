@@ -43,6 +43,9 @@ class EntrySource:
         max_bytes = min(size.snapshot_bytes, space.count_spare_bytes(size) // 2)
         self._disk.limit_old_logs(min(spare_bytes, max_bytes), max_bytes, needed_index)
 
+    def has_entries(self, first_index: int) -> bool:
+        return first_index > self._disk.get_first_index()
+
     async def serve_entries(self, request: EntryRequest) -> EntryBatch | None:
         local = self._node.local
         if self._node.leader is None or local.term != request.term:

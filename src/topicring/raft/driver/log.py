@@ -27,7 +27,7 @@ class MemberHealth:
     impairment: Impairment | None
     peer: PeerInfo | None  # As last seen on the wire, which reveals a new address.
     read_rate: float = 0.0
-    needs_snapshot: bool = False  # The leader's log no longer has the entries that it lacks.
+    needs_snapshot: bool = False  # Neither the leader's memory nor its disk has what it lacks.
     synced_index: int = 0
     impaired_duration: float = 0.0  # Not counting a time in which half of the group was impaired.
     probation_duration: float = math.inf  # Seconds since the end of a lasting impairment.
@@ -236,7 +236,9 @@ class ReplicatedLog(Driver):
             impairment=leader.health.get_impairment(progress, now),
             peer=peer,
             read_rate=self._local.read_rate if is_own else progress.read_rate,
-            needs_snapshot=not is_own and leader.needs_snapshot(progress),
+            needs_snapshot=not is_own
+            and leader.needs_snapshot(progress)
+            and not self.entry_source.has_entries(progress.stream.next_index),
             synced_index=self._log.synced_index if is_own else progress.synced_index,
             impaired_duration=max(0.0, now - monitor.impaired_since),
             probation_duration=now - monitor.probation_start,

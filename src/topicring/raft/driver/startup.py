@@ -16,6 +16,7 @@ from topicring.raft.driver.machine import StateCapture
 from topicring.raft.driver.watermark import Watermark
 from topicring.storage.disk import Converter, Disk, Identity, Snapshot, StoredReplica
 from topicring.storage.errors import CorruptDataError
+from topicring.storage.files import StoredFile
 
 logger = logging.getLogger(__name__)
 
@@ -81,13 +82,17 @@ def continue_watermark(
 
 
 async def create_founder(
-    disk: Disk, identity: Identity, members: Sequence[Member], chunks: Iterable[bytes]
+    disk: Disk,
+    identity: Identity,
+    members: Sequence[Member],
+    chunks: Iterable[bytes],
+    files: Sequence[StoredFile] = (),
 ) -> StoredReplica:
-    """Store the first state of a group. All founders must pass equal `members` and `chunks`."""
+    """Store the first state of a group. All founders must pass equal `members` and states."""
     if not any(member.is_voter for member in members):
         raise ValueError(f"members of group {identity.group_id} must include a voter")
     point = SnapshotPoint(1, 1, set_best_mode(Configuration(1, tuple(members))))
-    return await _create_replica(disk, identity, Snapshot(point, tuple(chunks)))
+    return await _create_replica(disk, identity, Snapshot(point, tuple(chunks), files))
 
 
 async def replace_with_founder(

@@ -79,6 +79,11 @@ class Copier:
         await self._send_records(record_groups)
         await self._wait_for_stages(0)
 
+    async def copy_records(self) -> None:
+        """Like `copy_interval`, for a target that has the rows."""
+        await self._send_records(self._export_records())
+        await self._wait_for_stages(0)
+
     async def copy_changes(self) -> int:
         """Send the current value of each key written since the last call. Return their count."""
         interval = self._handoff.interval

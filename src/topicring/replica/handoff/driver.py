@@ -4,15 +4,22 @@ Only the leader that began a handoff copies and commits it. Any other leader, an
 after a failure, aborts it if it is uncommitted and resumes it otherwise.
 """
 
+import contextlib
 import functools
 import logging
+from collections.abc import Iterator
 
+from topicring.model.errors import TopicringError
 from topicring.model.ring import RangeRecord
+from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol import steps
+from topicring.protocol.commands import Write
 from topicring.protocol.handoff_messages import (
     GET_PHASE,
+    KEEP_SPLIT_ROWS,
     PROPOSE_STEP,
     SMALL_STEP_TIMEOUT,
+    SPLIT_ROWS_TIMEOUT,
     STEP_TIMEOUT,
     HandoffRefusedError,
     PhaseRequest,
@@ -23,6 +30,7 @@ from topicring.replica.context import ReplicaContext
 from topicring.replica.group_caller import GroupCaller
 from topicring.replica.handoff.copier import ROWS_PER_STAGE, Copier
 from topicring.replica.replica import Replica
+from topicring.runtime.tasks import gather_results
 
 logger = logging.getLogger(__name__)
 
@@ -48,8 +56,40 @@ class HandoffDriver:
             raise HandoffRefusedError(f"the source refused to begin handoff {handoff.id:x}")
         return outgoing
 
-    async def transfer_interval(self, outgoing: Outgoing) -> None:
-        """Run a handoff that this leader began, up to but excluding Finish."""
+    @contextlib.contextmanager
+    def capture_writes(self) -> Iterator[list[Write]]:
+        """Yield a list that collects each write as it is applied."""
+        machine = self._replica.machine
+        writes: list[Write] = []
+        machine.captured_writes = writes
+        try:
+            yield writes
+        finally:
+            machine.captured_writes = None
+
+    async def keep_split_rows(self, outgoing: Outgoing) -> bool:
+        """Return whether every founder of the target keeps the interval's rows as of Begin."""
+        endpoint, handoff = self._context.endpoint, outgoing.handoff
+        peers = [member.peer for member in handoff.target.members]
+        if min(peer.version for peer in peers) < PROTOCOL_VERSION_6:
+            return False
+        request = PhaseRequest(handoff.source.group_id, handoff.id, outgoing.begin_index)
+        calls = (
+            endpoint.call(peer, KEEP_SPLIT_ROWS, request, SPLIT_ROWS_TIMEOUT) for peer in peers
+        )
+        try:
+            return all(await gather_results(*calls))
+        except TopicringError as error:
+            logger.info("the split stages its rows, because a founder cannot keep them: %s", error)
+            return False
+
+    async def transfer_interval(
+        self, outgoing: Outgoing, later_writes: list[Write] | None = None
+    ) -> None:
+        """Run a handoff that this leader began, up to but excluding Finish.
+
+        With `later_writes`, the target has every row but those that these writes have changed.
+        """
         replica, handoff = self._replica, outgoing.handoff
         target = self.create_caller(handoff.target)
         send_step = functools.partial(self._send_step, target)
@@ -62,9 +102,12 @@ class HandoffDriver:
             send_step,
             lambda: replica.is_serving_queries,
         )
+        if later_writes is not None:
+            copier.captured_writes += later_writes
+            later_writes.clear()
         replica.machine.captured_writes = copier.captured_writes
         try:
-            await copier.copy_interval()
+            await (copier.copy_interval() if later_writes is None else copier.copy_records())
             for _ in range(MAX_CATCH_UP_PASSES):
                 deadline = self._context.runtime.get_time() + MAX_LAST_PASS_DURATION
                 row_count = await copier.copy_changes()

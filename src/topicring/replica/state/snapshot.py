@@ -11,6 +11,7 @@ from collections.abc import Iterable, Iterator
 import msgspec
 
 from topicring.curve.interval import Interval
+from topicring.index.capture import TableCapture
 from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest
 from topicring.protocol.request_records import TimeSpan, group_records
@@ -39,9 +40,10 @@ class _Header(msgspec.Struct):
 class RangeCapture:
     """Creating it is cheap. Any thread may then call its methods, which block."""
 
-    def __init__(self, state: RangeState) -> None:
+    def __init__(self, state: RangeState, table: TableCapture | None = None) -> None:
+        """`table` takes the place of the rows of `state`."""
         self._history = state.history.capture()
-        self._table = state.table.capture()
+        self._table = table or state.table.capture()
         self._header = _Header(
             state.interval,
             state.generation,
