@@ -33,7 +33,8 @@ async def test_split_links_the_files_of_its_founders(controller):
         )
     founders, staged_bytes = await split_and_count_staged_bytes(controller)
     assert staged_bytes < founders[0].replica.machine.estimate_table_size().byte_count / 10
-    assert all(old_files[node] & {file for _, file in node.drive.list_files()} for node in founders)
+    assert all(node.drive.list_files() for node in founders)
+    assert written_paths and not [path for path in written_paths if ".file" in path]
     for node in nodes:
         node.host.power_off()
     for node in nodes:

@@ -173,6 +173,9 @@ class LogFile:
         self.length = end
         self._record_append(offset, hard_state, entries)
 
+    def count_entry_bytes(self, first_index: int) -> int:
+        return self.length - self.find_offset(max(first_index, self.header.point.index + 1))
+
     def find_offset(self, index: int) -> int:
         """Return the offset of the append that holds entry `index`, or else `length`."""
         if not self.header.point.index < index <= self.last_index:

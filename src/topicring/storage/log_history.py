@@ -62,7 +62,5 @@ def read_entries(
         entries.append(entry)
         if (byte_count := byte_count + len(entry.command) + 128) >= max_bytes:
             break
-    remaining_bytes = log.length - log.find_offset(previous_index + 1)
-    return StoredEntries(
-        previous_term, entries, remaining_bytes + sum(x.length for x in later_logs)
-    )
+    remaining_bytes = sum(file.count_entry_bytes(previous_index + 1) for file in logs[position:])
+    return StoredEntries(previous_term, entries, remaining_bytes)

@@ -164,9 +164,9 @@ class Follower:
     ) -> bool:
         """Add entries from this leader's disk. Return False unless they continue the log."""
         log = self._local.log
-        if previous_index != self.get_committed_index() or (
-            log.get_term(previous_index) != previous_term
-        ):
+        if not self.get_committed_index() <= previous_index <= log.last_index:
+            return False
+        if log.get_term(previous_index) != previous_term:
             return False
         self._append_entries(entries)
         self._match_index = max(self._match_index, entries[-1].index)

@@ -9,6 +9,7 @@ import logging
 from collections.abc import Callable
 
 from topicring.model.errors import TopicringError
+from topicring.model.ring import MemberId
 from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.raft.core.errors import NotLeaderError
 from topicring.raft.core.node import Node
@@ -26,6 +27,7 @@ _SPARE_LOG_SHARE = 1 / 8
 _MAX_SPARE_LOG_BYTES = 64 << 20
 _MAX_BACKLOG_BYTES = 4 << 20  # Of the pulled entries that are not yet applied and synced.
 _POLL_PERIOD = 0.02
+_MAX_FAILURE_COUNT = 2
 
 
 class EntrySource:
@@ -77,11 +79,12 @@ class EntryPuller:
         self._messenger = messenger
         self._can_act = can_act
         self._fetcher: PartFetcher | None = None
+        self._failure_count = 0
 
     async def pull_entries(self) -> bool:
         """Append at most one batch. Return False if this member needs a copy of the state."""
         local, messenger = self._node.local, self._messenger
-        log, follower, leader_id = local.log, self._node.follower, local.leader_id
+        log, leader_id = local.log, local.leader_id
         if leader_id is None or not log.last_index or not (leader := messenger.get_peer(leader_id)):
             return False
         if min(leader.version, messenger.endpoint.local.version) < PROTOCOL_VERSION_6:
@@ -90,11 +93,20 @@ class EntryPuller:
         if log.count_bytes(done_index, log.commit_index) > _MAX_BACKLOG_BYTES:
             await asyncio.sleep(_POLL_PERIOD)
             return True
-        if (fetcher := self._fetcher) is None:
+        fetcher, self._fetcher = self._fetcher, None
+        if fetcher is None or fetcher.source != leader:
             fetcher = PartFetcher(
                 self._runtime, messenger.endpoint, leader, MAX_FIRST_STALL_TIMEOUT
             )
-        self._fetcher, identity, index = None, messenger.identity, follower.get_committed_index()
+        # The log's uncommitted entries may differ from the leader's.
+        for index in dict.fromkeys([log.last_index, self._node.follower.get_committed_index()]):
+            if await self._pull_batch(fetcher, leader_id, index):
+                return True
+        return False
+
+    async def _pull_batch(self, fetcher: PartFetcher, leader_id: MemberId, index: int) -> bool:
+        """Return False if the leader cannot continue this log after `index`."""
+        local, follower, identity = self._node.local, self._node.follower, self._messenger.identity
         request = EntryRequest(
             identity.group_id, leader_id, identity.member_id, local.term, index, fetcher.max_bytes
         )
@@ -109,19 +121,20 @@ class EntryPuller:
                 await asyncio.wait([call], timeout=local.heartbeat_interval)
             batch = call.result() if call.done() else None
         except TopicringError as error:
+            # A copy is far more costly than another attempt.
             logger.info("could not fetch stored entries: %s", error)
-            return False
+            batch, self._failure_count = EntryBatch(0, ()), self._failure_count + 1
+            if self._failure_count > _MAX_FAILURE_COUNT:
+                return not is_needed()
         finally:
             call.cancel()
-        if not is_needed():
-            return True
-        if batch is None:
-            return False
+        if batch is None or not is_needed():
+            return not is_needed()
         if not (batch.entries and self._can_act()):
             await asyncio.sleep(local.heartbeat_interval)
             return True
         if not follower.append_committed_entries(index, batch.previous_term, batch.entries):
             return False
-        fetcher.record_part(log.count_bytes(index, batch.entries[-1].index))
-        self._fetcher = fetcher
+        fetcher.record_part(local.log.count_bytes(index, batch.entries[-1].index))
+        self._fetcher, self._failure_count = fetcher, 0
         return True
