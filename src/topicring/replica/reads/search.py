@@ -36,7 +36,7 @@ def attempt_search(
         interval, records = find_scope(replica, request.interval, version, pending)
         if interval is None:
             return Redirect(records)
-        answered = interval
+        answered = None if interval == request.interval else interval
     result = state.table.search(request.vector, request.k, request.radius, interval)
     if pending:
         hits = result if isinstance(result, list) else result.hits
