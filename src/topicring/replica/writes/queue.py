@@ -19,7 +19,7 @@ from topicring.protocol.replica_messages import CONGESTION_MESSAGE
 from topicring.raft.core.window import SendWindow
 from topicring.transport.calls import fail_future
 
-QUEUE_DURATION = 0.5
+QUEUE_DURATION = 1.0
 MIN_WINDOW_BYTES = 64 << 10
 # A lane may always use this share of the window, whatever the other one has in flight.
 GUARANTEED_WINDOW_SHARE = 0.25
@@ -34,8 +34,8 @@ RATE_LIFETIME = 10.0
 # Paced writes that take this long together are released at once, and so share an append.
 PACING_BURST_DURATION = 0.03
 # A member that is behind gets the same share of a full link as any other, and would stay behind.
-# So a congested lane pauses for it: until the window has drained, and as long again.
-CATCH_UP_PAUSE = 2 * QUEUE_DURATION
+# So a congested lane pauses for it: until the window has drained, and a little longer.
+CATCH_UP_PAUSE = QUEUE_DURATION + 0.5
 CATCH_UP_PERIOD = 5.0
 
 
