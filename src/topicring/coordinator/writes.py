@@ -74,8 +74,9 @@ MIN_DIRECT_BYTES = 128 << 10
 DIAL_TIMEOUT = 1.0
 LEADER_CHECK_INTERVAL = 0.5
 BACKLOG_POLL_INTERVAL = 0.005
-FIRST_ATTEMPT_TIMEOUT = 2.5
-ATTEMPT_TIMEOUT_PER_ROW = 0.001
+# A small write outlasts an election or a failed member's lease, and a repeat would add load.
+FIRST_ATTEMPT_TIMEOUT = 6.0
+SMALL_START_TIMEOUT = 2.0  # Its leader appends it within this time, or not at all.
 ATTEMPT_TIMEOUT_GROWTH = 1.5
 # A retry with less time than this would probably only turn a refusal into an unknown outcome.
 MIN_RETRY_TIMEOUT = 0.5
@@ -276,7 +277,7 @@ class _SpanWrite:
         self._rows = rows
         self._may_be_written = may_be_written
         self._locator = LeaderLocator(write.context)
-        self._attempt_timeout = FIRST_ATTEMPT_TIMEOUT + ATTEMPT_TIMEOUT_PER_ROW * len(rows)
+        self._attempt_timeout = FIRST_ATTEMPT_TIMEOUT
         self._dial_deadline: float | None = None
         self._leader_clock_offset: float | None = None
         self._error_type: type[TopicringError] = UnavailableError
@@ -355,14 +356,16 @@ class _SpanWrite:
         # Read first, so that a pause between the two readings cannot extend the deadline.
         leader_time = _get_wall_time(self._context) + clock_offset
         timeout = self._get_remaining_time()
+        start_timeout = LEADER_TIMEOUT_FRACTION * timeout
         if len(self._write.keys) < MIN_BULK_ROWS:
             timeout = min(timeout, self._attempt_timeout)
+            start_timeout = min(start_timeout, SMALL_START_TIMEOUT)
         request = WriteRequest(
             self._write.encode_rows(self._rows),
             LEADER_TIMEOUT_FRACTION * timeout,
             may_relay=True,
             batching_period=self._write.batching_period,
-            start_deadline=leader_time + LEADER_TIMEOUT_FRACTION * timeout,
+            start_deadline=leader_time + start_timeout,
         )
         condition = self._write.build_condition(
             request.write, self._rows, self._get_remaining_time()

@@ -18,6 +18,7 @@ from typing import Protocol, TypeVar
 from topicring.runtime.host import (
     measure_available_memory,
     measure_cpu_wait_time,
+    measure_host_busy_time,
     measure_spare_cpu_time,
 )
 
@@ -49,6 +50,9 @@ class Runtime(Protocol):
 
     def get_spare_cpu_time(self) -> float:
         """Return a counter that rises by the host's idle share each second. 4 idle cores give 1."""
+
+    def get_host_busy_time(self) -> float:
+        """Return a counter that rises by the busy share of all the host's cores each second."""
 
     def measure_available_memory(self) -> int:
         """Return the bytes that this process can still allocate."""
@@ -109,6 +113,9 @@ class SystemRuntime:
 
     def get_spare_cpu_time(self) -> float:
         return measure_spare_cpu_time()
+
+    def get_host_busy_time(self) -> float:
+        return measure_host_busy_time()
 
     async def run_in_worker(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._workers, function)

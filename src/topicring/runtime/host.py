@@ -82,9 +82,19 @@ def measure_available_memory(max_resident_bytes: int | None = None) -> int:
 @_reuse_last_result(0.0)
 def measure_spare_cpu_time() -> float:
     """Derived from the busy time, so that a sandbox that reports none has a fully idle host."""
-    times, core_count = psutil.cpu_times(), os.cpu_count() or 1
-    busy_time = times.user + times.nice + times.system + times.irq + times.softirq + times.steal
-    return float(core_count * time.monotonic() - busy_time) / min(core_count, 4)
+    core_count = os.cpu_count() or 1
+    return (core_count * time.monotonic() - _read_busy_time()) / min(core_count, 4)
+
+
+@_reuse_last_result(0.0)
+def measure_host_busy_time() -> float:
+    """Return the mean time for which the host's cores were busy."""
+    return _read_busy_time() / (os.cpu_count() or 1)
+
+
+def _read_busy_time() -> float:
+    times = psutil.cpu_times()
+    return float(times.user + times.nice + times.system + times.irq + times.softirq + times.steal)
 
 
 @_reuse_last_result(0.0)

@@ -53,6 +53,10 @@ class Processor:
         idle_time = sum(max(each, self._scheduler.now) for each in self._free_times)
         return (idle_time - self._busy_time) / min(len(self._free_times), 4)
 
+    def get_busy_time(self):
+        """As `Runtime.get_host_busy_time`."""
+        return self._busy_time / len(self._free_times)
+
     def find_earliest_core(self):
         return self._free_times.index(min(self._free_times))
 

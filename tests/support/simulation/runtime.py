@@ -28,6 +28,10 @@ class SimulatedRuntime:
         processor = self._process.host.processor
         return processor.get_spare_time() if processor else self._process.scheduler.now
 
+    def get_host_busy_time(self):
+        processor = self._process.host.processor
+        return processor.get_busy_time() if processor else 0.0
+
     def measure_available_memory(self):
         return self.available_memory
 

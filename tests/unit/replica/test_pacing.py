@@ -1,6 +1,7 @@
 """How long a leader delays writes."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -9,6 +10,7 @@ from tests.support.lagging_runtime import LaggingRuntime
 from topicring.replica.writes.pacing import (
     MAX_SMALL_BATCHING_PERIOD,
     SMALL_BATCHING_PERIOD,
+    HostLoadMeter,
     compute_small_batching_period,
 )
 
@@ -29,4 +31,13 @@ async def test_only_sustained_lag_extends_the_batching_period(lags, idle_duratio
     for lag in lags:
         await runtime.add_sample(lag)
     await asyncio.sleep(idle_duration)
-    assert compute_small_batching_period(runtime.monitor.sustained_lag) == expected_period
+    assert compute_small_batching_period(runtime.monitor.sustained_lag, 0.0) == expected_period
+
+
+def test_busy_host_extends_the_batching_period():
+    runtime = mock.Mock()
+    meter, periods = HostLoadMeter(runtime), []
+    for time, busy_time in [(100, 90), (100.5, 90.5), (102, 92), (104, 93.35), (106, 94)]:
+        runtime.get_time.return_value, runtime.get_host_busy_time.return_value = time, busy_time
+        periods.append(compute_small_batching_period(0.0, meter.measure_busy_share()))
+    assert periods == pytest.approx([0.02, 0.02, 0.25, 0.125, 0.02])

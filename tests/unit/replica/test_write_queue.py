@@ -22,7 +22,8 @@ class Log:
     async def send_write(self, cost, timeout=10.0, publisher=b"", pacing_duration=0.0):
         """Return the outcome, and the seconds until it was known."""
         start_time = self.get_time()
-        ticket = Ticket(publisher, cost > 10_000, cost, start_time + timeout, pacing_duration)
+        deadline = start_time + timeout
+        ticket = Ticket(publisher, cost > 10_000, cost, deadline, deadline, pacing_duration)
         try:
             self.queue.add_ticket(ticket)
         except OverloadedError:

@@ -12,6 +12,8 @@ from topicring.raft.core.local import LocalState
 from topicring.raft.core.progress import MemberClock, Progress
 from topicring.raft.core.tracker import GroupTracker
 
+_VOTER_OFFSET_LIFETIME = 0.05  # Each write asks several times. Most readings are much older.
+
 
 class GroupClocks:
     def __init__(self, local: LocalState, tracker: GroupTracker) -> None:
@@ -19,6 +21,7 @@ class GroupClocks:
         self._tracker = tracker
         self._timer_duration = rules.add_drift(local.timing.max_lease_duration)
         self._ahead_ids: set[MemberId] = set()
+        self._voter_offset, self._voter_offset_expiry = 0.0, -math.inf
 
     def check_group_time(self, follower: Progress, status: Status, now: float) -> None:
         """Raise `IdExpiredError` if the leader's group clock is far behind those of two voters."""
@@ -54,8 +57,11 @@ class GroupClocks:
 
     def get_voter_time(self, now: float) -> float:
         """Return the median of the voters' wall clocks. No lease depends on this estimate."""
-        voters = self._read_clocks(self._tracker.voters, now)
-        return now + statistics.median_high(voter.clock.wall_offset for voter in voters)
+        if now >= self._voter_offset_expiry:
+            voters = self._read_clocks(self._tracker.voters, now)
+            self._voter_offset = statistics.median_high(voter.clock.wall_offset for voter in voters)
+            self._voter_offset_expiry = now + _VOTER_OFFSET_LIFETIME
+        return now + self._voter_offset
 
     def _label_clocks(self, members: Sequence[Progress]) -> list[tuple[str, MemberClock]]:
         """Return each clock with the institution that it counts for."""

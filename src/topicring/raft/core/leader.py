@@ -110,9 +110,11 @@ class Leader:
 
         With `is_deferrable`, it stays uncommitted while a routine entry waits for a third disk.
         """
-        self._check_available(now)
-        if not self.tracker.has_reachable_copies(now):
-            raise UnavailableError(f"fewer than {COPY_COUNT} voters of the group are reachable")
+        # The entries of one append share the check.
+        if self._write_index <= self._broadcast_index or self.successor_id is not None:
+            self._check_available(now)
+            if not self.tracker.has_reachable_copies(now):
+                raise UnavailableError(f"fewer than {COPY_COUNT} voters of the group are reachable")
         is_short = self._local.is_low_latency and len(command) <= _MAX_ROUTINE_BYTES
         index = self._append_entry(command, now, is_routine=is_routine and is_short)
         if is_routine:
@@ -332,7 +334,8 @@ class Leader:
         is_only_append = self.durable_index == self._broadcast_index
         change = (configuration.members, configuration.settings) if configuration else (None, None)
         log.append([Entry(log.last_index + 1, self._local.term, command, *change)])
-        self._notifications.record_entry(log.last_index, is_routine, now)
+        is_first = log.last_index == self._broadcast_index + 1
+        self._notifications.record_entry(log.last_index, is_routine, is_first, now)
         self._syncs.record_entry(log.last_index, is_routine and is_only_append, now)
         self._needs_broadcast = True
         if not is_routine or log.configuration.is_joint:

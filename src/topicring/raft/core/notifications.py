@@ -8,8 +8,8 @@ waits for an entry asks for the notification. No safety rule depends on any of t
 import math
 from collections import deque
 
-# A stream is steady while this many entries took at most this long.
-_WINDOW_ENTRY_COUNT = 8
+# A stream is steady while this many appends took at most this long.
+_WINDOW_APPEND_COUNT = 8
 _MAX_WINDOW_DURATION = 4.0
 
 
@@ -17,14 +17,17 @@ class NotificationSchedule:
     def __init__(self) -> None:
         self.due_index = 0  # Commits up to this index are announced at once.
         self.deadline = math.inf  # When the next append is overdue.
-        self._append_times = deque([-math.inf], maxlen=_WINDOW_ENTRY_COUNT)
+        self._append_times = deque([-math.inf], maxlen=_WINDOW_APPEND_COUNT)
+        self._window_duration = math.inf
 
-    def record_entry(self, index: int, is_routine: bool, now: float) -> None:
-        window_duration = now - self._append_times[0]
-        self._append_times.append(now)
-        if is_routine and window_duration <= _MAX_WINDOW_DURATION:
+    def record_entry(self, index: int, is_routine: bool, is_first: bool, now: float) -> None:
+        """`is_first` is False for an entry that shares the previous one's append."""
+        if is_first:
+            self._window_duration = now - self._append_times[0]
+            self._append_times.append(now)
+        if is_routine and self._window_duration <= _MAX_WINDOW_DURATION:
             # 4 mean gaps. A burst that has ended leaves its last entry pending only briefly.
-            self.deadline = now + window_duration / 2
+            self.deadline = now + self._window_duration / 2
         else:
             self.stop_deferring(index)
 

@@ -10,6 +10,9 @@ from collections.abc import Callable
 
 # With this many bytes, an append's fixed cost is too small a part of the whole to be worth a wait.
 FULL_BATCH_BYTES = 192 << 10
+# The same holds for this many writes, once they have been held for this long.
+FULL_BATCH_COUNT = 24
+FULL_BATCH_PERIOD = 0.02
 # A hold ends after this many mean gaps without an arrival: 3% of a Poisson stream's gaps.
 MAX_SILENT_GAPS = 4
 MIN_GAP_SAMPLES = 3
@@ -48,6 +51,8 @@ class WriteBatcher:
         self._held_bytes += byte_count
         self._hold_start = min(self._hold_start, now)
         self._hold_end = min(self._hold_end, now + period)
+        if len(self._waiters) == FULL_BATCH_COUNT:
+            self._hold_end = min(self._hold_end, self._hold_start + FULL_BATCH_PERIOD)
         self._silence_end = now + MAX_SILENT_GAPS * self._mean_gap
         self._arm_timer(now)
         return waiter

@@ -38,7 +38,7 @@ from topicring.replica.writes.checks import build_expiry_error, check_write
 from topicring.replica.writes.pacing import (
     BULK_BATCHING_PERIOD,
     PACED_BYTES_PER_SECOND,
-    SMALL_BATCHING_PERIOD,
+    SHORTAGE_LAGS,
     compute_limited_row_rate,
     compute_small_batching_period,
     compute_write_cost,
@@ -83,11 +83,11 @@ async def commit_write(
         if _is_blocked(replica, write):
             await _wait_until_unblocked(replica, write, deadline - runtime.get_time())
             continue
-        turn_deadline = min(deadline, request.start_deadline - clock_offset)
-        ticket = Ticket(write.scope, is_bulk, cost, turn_deadline)
+        start_deadline = min(deadline, request.start_deadline - clock_offset)
+        ticket = Ticket(write.scope, is_bulk, cost, start_deadline, deadline)
         if is_bulk:
             ticket.pacing_duration = _compute_pacing_duration(replica, write, cost)
-        result = await _append_in_turn(context, replica, request, write, ticket, deadline)
+        result = await _append_in_turn(context, replica, request, write, ticket)
         if isinstance(result, bytes):
             batcher.record_reply()
             # A publisher's markers are read from one range, so no split may spread their load.
@@ -110,13 +110,12 @@ async def _append_in_turn(
     request: WriteRequest,
     write: Write,
     ticket: Ticket,
-    deadline: float,
 ) -> object:
     """Return the outcomes, a `WriteRejection` or `DeadlinePassed`; None to start again."""
     queue, get_time = replica.write_queue, context.runtime.get_time
     appended = replica.appended_writes.get((write.request_key, write.keys))
     if appended and appended.message == request.write:  # A retry must not be refused, or sent.
-        return await wait_for_commit(appended.result, deadline - get_time())
+        return await wait_for_commit(appended.result, ticket.deadline - get_time())
     result = None
     queue.add_ticket(ticket)
     try:
@@ -124,7 +123,7 @@ async def _append_in_turn(
             await ticket.turn
             if not _is_responsible(replica, write) or _is_blocked(replica, write):
                 return None
-        wall_time, timeout = _get_wall_time(context, replica), deadline - get_time()
+        wall_time, timeout = _get_wall_time(context, replica), ticket.deadline - get_time()
         if ticket.release_time is None or timeout <= 0 or wall_time > request.start_deadline:
             return DeadlinePassed(wall_time)  # The client may have sent a later write by now.
         checked = check_write(replica, request, write)
@@ -152,13 +151,13 @@ async def _append_in_turn(
 
 
 def _get_batching_period(context: ReplicaContext, replica: Replica, request: WriteRequest) -> float:
-    if request.batching_period:
-        return BULK_BATCHING_PERIOD if replica.is_serving_queries else request.batching_period
+    if request.batching_period and replica.is_serving_queries:
+        return BULK_BATCHING_PERIOD
     overload = context.endpoint.overload
-    period = compute_small_batching_period(overload.sustained_lag)
-    if period > SMALL_BATCHING_PERIOD:
+    if (lag := overload.sustained_lag) > SHORTAGE_LAGS[0]:
         overload.request_sample()  # Otherwise the long period could outlast the lag.
-    return period
+    period = compute_small_batching_period(lag, replica.host_load.measure_busy_share())
+    return max(period, request.batching_period)
 
 
 def _compute_pacing_duration(replica: Replica, write: Write, cost: int) -> float:

@@ -1,6 +1,9 @@
 """How long a leader may hold a write, and how fast it appends bulk writes."""
 
+import math
+
 from topicring.protocol.commands import Write
+from topicring.runtime.environment import Runtime
 
 # A limited range accepts this share of its rows each second, and at least this many rows. A split
 # takes 10 s or more, and halves it. See journal/bulk-load.md.
@@ -8,10 +11,12 @@ LIMITED_GROWTH_RATE = 0.02
 MIN_LIMITED_ROW_RATE = 4_000
 
 SMALL_BATCHING_PERIOD = 0.02
-# Each append wakes every member, so a leader that waits for a core sends fewer of them.
-MIN_BATCHING_LAG = 0.004
-BATCHING_PERIOD_PER_LAG = 75
+# Each append wakes every member, so a leader sends fewer of them as CPU becomes scarce: between
+# these lags of its event loop, or these busy shares of its host. See journal/write-batching.md.
 MAX_SMALL_BATCHING_PERIOD = 0.25
+SHORTAGE_LAGS = 0.004, 0.007
+SHORTAGE_BUSY_SHARES = 0.5, 0.85
+HOST_LOAD_PERIOD = 1.0
 # Beside queries. Otherwise the coordinator's period applies, which hardly slows a load.
 BULK_BATCHING_PERIOD = 1.0
 
@@ -29,12 +34,33 @@ def compute_write_cost(write: Write) -> int:
     return _ENTRY_COST + max(byte_count, _MIN_ROW_COST * write.row_count)
 
 
-def compute_small_batching_period(lag: float) -> float:
-    """Return the longest hold of a small write. It grows once `lag` shows a lack of CPU."""
-    period = BATCHING_PERIOD_PER_LAG * (lag - MIN_BATCHING_LAG)
-    return min(max(period, SMALL_BATCHING_PERIOD), MAX_SMALL_BATCHING_PERIOD)
+def compute_small_batching_period(lag: float, busy_share: float) -> float:
+    """Return the longest hold of a small write."""
+    shortage = max(
+        _interpolate(lag, *SHORTAGE_LAGS), _interpolate(busy_share, *SHORTAGE_BUSY_SHARES)
+    )
+    return max(SMALL_BATCHING_PERIOD, shortage * MAX_SMALL_BATCHING_PERIOD)
+
+
+def _interpolate(value: float, low: float, high: float) -> float:
+    return min((value - low) / (high - low), 1.0)
 
 
 def compute_limited_row_rate(stored_row_count: int) -> float:
     """Return the rows a second for a range that awaits several splits, which would copy them."""
     return max(MIN_LIMITED_ROW_RATE, LIMITED_GROWTH_RATE * stored_row_count)
+
+
+class HostLoadMeter:
+    def __init__(self, runtime: Runtime) -> None:
+        self._runtime = runtime
+        self._reading = -math.inf, 0.0
+        self._busy_share = 0.0
+
+    def measure_busy_share(self) -> float:
+        """Return the busy share of the host's cores between the last two readings."""
+        now, (previous_time, previous_busy_time) = self._runtime.get_time(), self._reading
+        if now >= previous_time + HOST_LOAD_PERIOD:
+            _, busy_time = self._reading = now, self._runtime.get_host_busy_time()
+            self._busy_share = (busy_time - previous_busy_time) / (now - previous_time)
+        return self._busy_share

@@ -46,9 +46,10 @@ class Ticket:
     publisher: bytes
     is_bulk: bool
     cost: int  # In bytes.
-    deadline: float
+    start_deadline: float  # Of its append.
+    deadline: float  # Of its commit.
     pacing_duration: float = 0.0  # The next write of its lane is released this much later.
-    # Set if it has to wait. It completes at the release or the deadline, unless it is refused.
+    # Set if it has to wait. It completes at the release or `start_deadline`, or is refused.
     turn: asyncio.Future[None] | None = None
     expiry_timer: asyncio.TimerHandle | None = None
     release_time: float | None = None
@@ -141,11 +142,17 @@ class WriteQueue:
             lane.sample_start = None
             self._release_ticket(ticket, lane, now)
             return
-        if self._is_late(ticket, lane.count_cost_ahead(ticket), ADMITTED_TIME_SHARE, now):
+        cost = lane.count_cost_ahead(ticket)
+        start_time = now + lane.estimate_commit_time(cost - ticket.cost, now)
+        if start_time > ticket.start_deadline or self._is_late(
+            ticket, cost, ADMITTED_TIME_SHARE, now
+        ):
             raise OverloadedError(CONGESTION_MESSAGE)
         loop = asyncio.get_running_loop()
         ticket.turn = loop.create_future()
-        ticket.expiry_timer = loop.call_later(ticket.deadline - now, self._expire_ticket, ticket)
+        ticket.expiry_timer = loop.call_later(
+            ticket.start_deadline - now, self._expire_ticket, ticket
+        )
         lane.add_ticket(ticket, now)
         self._release_tickets(now)
 
