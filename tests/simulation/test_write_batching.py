@@ -1,7 +1,10 @@
 import asyncio
 from unittest import mock
 
-from tests.support.simulation.script import define_script_test
+import pytest
+
+from tests.support.simulation.health_steps import get_voters, register_batch
+from tests.support.simulation.script import define_script_test, run_script
 from tests.support.simulation.write_steps import delete_absent_key
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.runtime.overload import TARGET_LAG, OverloadMonitor
@@ -25,3 +28,15 @@ async def test_sparse_writes_share_appends_only_while_the_leader_lags(controller
     assert await count_appends() == 40
     with mock.patch.object(OverloadMonitor, "sustained_lag", TARGET_LAG):
         assert await count_appends() == 8  # The period is a quarter of the 0.5 s timeout.
+
+
+@pytest.mark.parametrize("older_names", [(), ("p4",)])
+def test_large_command_is_compressed_once_every_member_can_read_that(older_names):
+    async def run_steps(controller):
+        leader = get_voters(controller)[0]
+        log = leader.replica.log
+        with mock.patch.object(log, "submit_command", wraps=log.submit_command) as submit_command:
+            assert await register_batch(controller, leader, row_count=100)
+        assert (len(submit_command.call_args.args[0]) > 100_000) == bool(older_names)
+
+    run_script(run_steps, (5,), older_names=older_names)

@@ -50,6 +50,7 @@ from topicring.protocol.replica_messages import (
 )
 from topicring.runtime.overload import OverloadMonitor
 from topicring.transport.health import PeerHealth
+from topicring.transport.link import PROBE_INTERVAL, STALLED_AFTER
 
 REQUEST_ID = bytes(range(240, 256))  # Its issue time lies in the future, so it is never overdue.
 LOCAL = PeerInfo("local", "local:1", "local-host", "west")
@@ -147,6 +148,10 @@ class FakeEndpoint:
 
         self.calls.append(PendingCall(name, request))
         self.pending_counts[name] += 1
+        if fault is SILENT and method.ends_on_stall:
+            timeout = min(timeout, PROBE_INTERVAL + STALLED_AFTER)
+            if name in self.suspected_names:  # A stalled link refuses further writes.
+                fault = REFUSED
         loop.call_later(timeout if fault is SILENT else self.delays[name], complete_call)
         return future
 

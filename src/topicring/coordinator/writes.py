@@ -35,7 +35,7 @@ from topicring.model.errors import (
 )
 from topicring.model.keys import sort_unique_keys, split_keys
 from topicring.model.request_id import get_issue_time
-from topicring.model.ring import GroupId, PeerInfo
+from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.protocol.replica_messages import (
     CONGESTION_MESSAGE,
@@ -54,6 +54,7 @@ from topicring.protocol.replica_messages import (
     WriteResult,
     build_write_call,
 )
+from topicring.transport.calls import fail_future
 
 RowResult = RowOutcome | TopicringError
 # None if the cancelled write has had no effect on the key, and CONFLICT if it may have had one.
@@ -309,7 +310,7 @@ class _SpanWrite:
                     self._locator.record_redirect(peer, peer)
                     await asyncio.sleep(BACKLOG_POLL_INTERVAL)
                     continue
-                if await self._send_attempt(peer, route.record.group_id):
+                if await self._send_attempt(peer, route.record):
                     return
                 if self._locator.is_group_down(route.record):
                     await self._wait_for_refresh()
@@ -349,8 +350,9 @@ class _SpanWrite:
             retry_count <= IMMEDIATE_RETRY_COUNT and self._error_type is not OverloadedError
         )
 
-    async def _send_attempt(self, peer: PeerInfo, group_id: GroupId) -> bool:
+    async def _send_attempt(self, peer: PeerInfo, record: RangeRecord) -> bool:
         """Set the final result of each row, or return False if another attempt may succeed."""
+        group_id, leader = record.group_id, record.get_leader()
         if (clock_offset := self._leader_clock_offset) is None:
             clock_offset = self._context.slow_clock_offsets.get(group_id, 0.0)
         # Read first, so that a pause between the two readings cannot extend the deadline.
@@ -373,9 +375,7 @@ class _SpanWrite:
         method, request = build_write_call(request, condition)
         try:
             call = self._context.endpoint.call(peer, method, request, timeout)
-            if self._write.batching_period and peer == self._find_leader():
-                await self._wait_while_leading(peer, call)
-            reply = await call
+            reply = await (self._wait_while_leading(peer, call) if peer == leader else call)
             if isinstance(reply, WriteReply):
                 self._record_leader_time(group_id, reply.wall_time)
                 self._set_results(
@@ -409,15 +409,24 @@ class _SpanWrite:
         else:
             self._context.slow_clock_offsets.pop(group_id, None)
 
-    async def _wait_while_leading(self, peer: PeerInfo, call: asyncio.Future[WriteResult]) -> None:
+    async def _wait_while_leading(
+        self, peer: PeerInfo, call: asyncio.Future[WriteResult]
+    ) -> WriteResult:
         """Abandon `call` once `peer` has a successor: a slow link never counts as stalled."""
-        while not (await asyncio.wait([call], timeout=LEADER_CHECK_INTERVAL))[0]:
-            if self._find_leader() not in (None, peer):
-                raise NoReplyError("the range has another leader now")
 
-    def _find_leader(self) -> PeerInfo | None:
-        route = self._find_route()
-        return route.record.get_leader() if route else None
+        def check_leader() -> None:
+            nonlocal timer
+            route = self._find_route()
+            if route and route.record.get_leader() not in (None, peer):
+                fail_future(call, NoReplyError("the range has another leader now"))
+            else:
+                timer = self._context.loop.call_later(LEADER_CHECK_INTERVAL, check_leader)
+
+        timer = self._context.loop.call_later(LEADER_CHECK_INTERVAL, check_leader)
+        try:
+            return await call
+        finally:
+            timer.cancel()
 
     def _record_failure(self, peer: PeerInfo, error: TopicringError) -> None:
         self._locator.record_failure(peer, error)

@@ -8,6 +8,7 @@ from topicring.model.errors import TopicringError
 from topicring.model.keys import Indices, count_keys, decode_keys
 from topicring.model.request_id import ADMINISTRATOR_SCOPE, REQUEST_ID_BYTES
 from topicring.model.ring import GroupId
+from topicring.protocol.compression import decompress_command
 from topicring.protocol.replica_messages import Deletion, Registration, WriteKind
 from topicring.protocol.request_records import SCOPE_OFFSET, compute_deletion_digest
 from topicring.protocol.steps import SourceStep, TargetStep
@@ -127,7 +128,7 @@ def decode_write(write: Registration | Deletion, dimensions: int) -> Write:
 
 def decode_command(data: bytes, dimensions: int) -> DecodedCommand:
     try:
-        command = _decoder.decode(data)
+        command = _decoder.decode(decompress_command(data))
     except msgspec.ValidationError as error:
         # Skipping it would fork the state. The peer exits, and keeps its data.
         raise TopicringError(

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.ring import COPY_COUNT, HandoffSummary, RangeLoad, RangeRecord
+from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.commands import (
     Command,
     DecodedCommand,
@@ -16,6 +17,7 @@ from topicring.protocol.commands import (
     Write,
     encode_command,
 )
+from topicring.protocol.compression import MIN_COMPRESSED_BYTES, compress_command
 from topicring.protocol.replica_messages import Deletion, Registration
 from topicring.protocol.steps import Begin
 from topicring.raft.driver.log import ReplicatedLog
@@ -128,7 +130,7 @@ class Replica:
 
     async def propose(self, command: Command | None, timeout: float) -> object:
         """Return the result of `command` once it is applied and on 3 disks. None is a barrier."""
-        encoded = encode_command(command) if command else b""
+        encoded = self.encode_for_log(command) if command else b""
         is_write = isinstance(command, (TimedWrite, Registration, Deletion))
         is_deferrable = command is None or isinstance(command, HistoryCommand)
         if len(encoded) < MIN_SHARED_PROPOSAL_BYTES:
@@ -139,6 +141,13 @@ class Replica:
             result = self._shared_proposals[encoded] = self.log.submit_command(encoded, is_write)
             result.add_done_callback(lambda _: self._shared_proposals.pop(encoded))
         return await wait_for_commit(self._shared_proposals[encoded], timeout)
+
+    def encode_for_log(self, command: Command) -> bytes:
+        data = encode_command(command)
+        is_large = len(data) >= MIN_COMPRESSED_BYTES
+        if is_large and self.log.configuration.version >= PROTOCOL_VERSION_6:
+            return compress_command(data)
+        return data
 
     async def wait_until_acknowledged(self, timeout: float) -> None:
         """Return once the state that is applied now survives every tolerated loss of disks.

@@ -238,7 +238,8 @@ class LogFile:
         self._stated_length = length
 
     def _encode_record(self, kind: _Kind, payload: bytes) -> bytes:
-        if is_compressed := len(payload) >= _MIN_COMPRESSED_BYTES:
+        # The leader has compressed the large commands of an append.
+        if is_compressed := len(payload) >= _MIN_COMPRESSED_BYTES and kind != _Kind.APPEND:
             payload = zstandard.compress(payload, COMPRESSION_LEVEL)
         frame = _FRAME.pack(self._marker, ENVELOPE_BYTES + len(payload), kind, is_compressed)
         return frame + encode_record(_format_label(frame, self.length), payload, FORMAT_VERSION)

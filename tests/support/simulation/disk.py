@@ -16,6 +16,7 @@ from urllib.parse import quote, unquote
 import xxhash
 
 from tests.support.simulation.file_system import File, SimulatedCrash, SimulatedFileSystem
+from topicring.protocol.compression import decompress_command
 from topicring.storage.data_directory import DataDirectory
 from topicring.storage.errors import CorruptDataError
 from topicring.storage.file_store import DiskFileStore
@@ -226,11 +227,11 @@ class _RecordingStore(ReplicaStore):
         snapshot = replace(stored.snapshot, chunks=list(stored.snapshot.chunks))
         super().create(replace(stored, snapshot=snapshot))
         self._record_snapshot(snapshot)
-        self._record_sync(entry.command for entry in stored.entries)
+        self._record_sync(decompress_command(entry.command) for entry in stored.entries)
 
     def append(self, hard_state, entries):
         super().append(hard_state, entries)
-        self._record_sync(entry.command for entry in entries)
+        self._record_sync(decompress_command(entry.command) for entry in entries)
 
     def save_snapshot(self, snapshot, keep_later_entries):
         snapshot = replace(snapshot, chunks=list(snapshot.chunks))

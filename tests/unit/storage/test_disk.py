@@ -18,7 +18,7 @@ from tests.support.storage import (
     open_disk,
     read_state,
 )
-from topicring.protocol.raft_state import Entry, HardState
+from topicring.protocol.raft_state import HardState
 from topicring.storage import records
 from topicring.storage.disk import Identity
 from topicring.storage.errors import CorruptDataError, DiskFailedError, UnsupportedFormatError
@@ -216,14 +216,6 @@ async def test_newer_format_is_refused_and_not_called_corrupt(tmp_path, monkeypa
     async with open_disk(tmp_path) as disk:
         with pytest.raises(UnsupportedFormatError, match=f"version {next_version}"):
             await disk.load()
-
-
-async def test_large_entries_are_stored_compressed(disk, tmp_path):
-    hard_state, snapshot, log = await create_replica(disk)
-    entries = [Entry(12, 1, b"row" * 1_000_000), *build_entries(13, 15, size=5_000)]
-    await disk.append(hard_state, entries)
-    assert await read_state(disk) == (hard_state, snapshot, log + entries)
-    assert sum(path.stat().st_size for path in tmp_path.rglob("log")) < 300_000
 
 
 async def test_snapshot_is_saved_while_no_thread_can_start(tmp_path):

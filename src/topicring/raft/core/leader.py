@@ -152,7 +152,7 @@ class Leader:
             self._is_successor_notified = False
             self._transfer_deadline = now + self._local.timing.election_timeout
             self._expedite_notifications()
-            self._syncs.request_all_syncs()
+            self._syncs.request_all_syncs(now)
             self._schedule_heartbeats(self.tracker.voters)
 
     def append_probe(self, now: float) -> int:
@@ -242,7 +242,7 @@ class Leader:
         if now >= self._notifications.deadline:
             self._expedite_notifications()
         if now >= self._syncs.deadline:
-            self._schedule_heartbeats(self._syncs.handle_timeout())
+            self._schedule_heartbeats(self._syncs.handle_timeout(now))
         if self._needs_broadcast:
             self._heartbeats.record_broadcast(now)
         if now >= self._heartbeats.interval_end:
@@ -265,7 +265,8 @@ class Leader:
         index, last_index = reply.appended_index, self._local.log.last_index
         if index > last_index:
             raise StateRollbackError((reply.term, index))
-        has_synced = reply.synced_index > follower.synced_index
+        if has_synced := reply.synced_index > follower.synced_index:
+            follower.synced_at = now
         follower.record_indices(reply, now)
         if index < last_index:
             self.health.monitor_append(follower, now)
@@ -411,7 +412,7 @@ class Leader:
                 self.durable_index = min(log.commit_index, copied_index)
                 local.acknowledged_index = max(local.acknowledged_index, self.durable_index)
             if self.durable_index == log.last_index:
-                self._syncs.record_durable_log()
+                self._syncs.record_durable_log(now)
 
     def _advance_reply_index(self, now: float) -> None:
         """Release the replies to durable writes, with 3 voters only after one more entry.

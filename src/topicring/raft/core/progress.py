@@ -75,7 +75,7 @@ class Progress:
         "grant", "heard_at", "heartbeat_round", "heartbeat_time", "incarnation",
         "incarnation_round", "is_closed", "is_urgent", "last_request", "lease", "leased_request",
         "member", "monitor", "needs_heartbeat", "pending_requests", "read_rate", "round",
-        "selected_index", "sequence", "stream", "sync_index", "synced_index", "window",
+        "selected_index", "sequence", "stream", "sync_index", "synced_at", "synced_index", "window",
     )  # fmt: skip
 
     def __init__(self, member: Member, next_index: int, lease: LeaseBound, now: float) -> None:
@@ -93,6 +93,7 @@ class Progress:
         self.heartbeat_round = 0  # Of the last periodic heartbeat.
         self.heartbeat_time = now
         self.synced_index = 0
+        self.synced_at = -math.inf  # When it last reported a sync.
         self.earlier_synced_index = 0  # The highest of the reports that a lower one has replaced.
         self.reset_incarnation(0, 0, next_index)
 

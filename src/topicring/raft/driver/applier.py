@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from topicring.model.errors import OutcomeUnknownError
+from topicring.protocol.compression import get_decompressed_size
 from topicring.protocol.raft_state import SnapshotPoint
 from topicring.raft.core.leader import Leader
 from topicring.raft.core.log import EntryLog
@@ -81,7 +82,7 @@ class Applier:
             entry = self._log.get_entry(self.applied_index + 1)
             result = self.machine.apply_entry(entry)
             self.applied_index = entry.index
-            self.replay_cost += _ENTRY_COST + len(entry.command)
+            self.replay_cost += _ENTRY_COST + get_decompressed_size(entry.command)
             if entry.members is not None:
                 self.configuration = self._log.get_point(entry.index).configuration
             if self._unapplied and self._unapplied[0].index == entry.index:

@@ -17,7 +17,7 @@ from topicring.model.request_id import (
     REQUEST_ID_BYTES,
 )
 from topicring.model.ring import Member
-from topicring.protocol.commands import Write, decode_write, encode_command
+from topicring.protocol.commands import Write, decode_write
 from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.protocol.replica_messages import (
     DeadlinePassed,
@@ -133,7 +133,9 @@ async def _append_in_turn(
             replica.small_batcher.release_if_due(0.0)
         else:
             replica.bulk_batcher.release_if_due(MIN_PIGGYBACK_SHARE)
-        result = replica.log.submit_command(encode_command(checked.command), is_routine=True)
+        result = replica.log.submit_command(
+            replica.encode_for_log(checked.command), is_routine=True
+        )
     finally:
         if result is None:
             queue.finish_ticket(ticket, is_committed=False)

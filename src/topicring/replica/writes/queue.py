@@ -10,27 +10,23 @@ import asyncio
 import heapq
 import itertools
 import math
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from topicring.model.errors import OverloadedError
 from topicring.protocol.replica_messages import CONGESTION_MESSAGE
 from topicring.raft.core.window import SendWindow
+from topicring.replica.writes.congestion import CongestionMeter
 from topicring.transport.calls import fail_future
 
 QUEUE_DURATION = 1.0
 MIN_WINDOW_BYTES = 64 << 10
 # A lane may always use this share of the window, whatever the other one has in flight.
 GUARANTEED_WINDOW_SHARE = 0.25
-# A write is queued, and later released, if it should commit within this share of its remaining
-# time. The second leaves more margin, because only an error there gives an unknown outcome.
-ADMITTED_TIME_SHARE = 0.95
-RELEASED_TIME_SHARE = 0.75
-# A lane's rate is measured over periods in which writes wait. The higher of the last two counts,
-# so one stall, as for the lease of a failed member, causes no refusal.
-RATE_SAMPLE_DURATION = 0.5
-RATE_LIFETIME = 10.0
+# A write is released only with this multiple of its expected commit latency left. An error here
+# gives an unknown outcome.
+LATENCY_MARGIN = 1.5
 # Paced writes that take this long together are released at once, and so share an append.
 PACING_BURST_DURATION = 0.03
 # A member that is behind gets the same share of a full link as any other, and would stay behind.
@@ -57,45 +53,34 @@ class Ticket:
 
 
 class _Lane:
-    """Start-time fair queueing among publishers, and the measured rate at which it drains."""
+    """Start-time fair queueing among publishers."""
 
     def __init__(self) -> None:
         self.in_flight_cost = 0
         self.paced_until = -math.inf
         self.queued_costs: Counter[bytes] = Counter()
+        self.meter = CongestionMeter()
         self._heap: list[tuple[int, int, Ticket]] = []
         self._sequence = itertools.count()
         self._virtual_time = 0
         self._finish_tags: dict[bytes, int] = {}
-        self._rates = deque([math.inf], maxlen=2)
-        self.sample_start: float | None = None  # None unless writes have waited since then.
-        self._sample_cost = 0
-        self._backlog_time = -math.inf  # When a write last waited.
-
-    def estimate_commit_time(self, cost: float, now: float) -> float:
-        """Return the seconds in which `cost` commits; 0 unless writes have recently waited."""
-        return cost / max(self._rates) if now < self._backlog_time + RATE_LIFETIME else 0.0
 
     def count_cost_ahead(self, ticket: Ticket) -> int:
         """Return the queued cost that would be released up to and including `ticket`."""
         own_cost = self.queued_costs[ticket.publisher] + ticket.cost
         return ticket.cost + sum(min(cost, own_cost) for cost in self.queued_costs.values())
 
-    def add_ticket(self, ticket: Ticket, now: float) -> None:
-        if now >= self._backlog_time + RATE_LIFETIME and not self.queued_costs:
-            self._rates.append(math.inf)
-        self._backlog_time = now
+    def add_ticket(self, ticket: Ticket) -> None:
         tag = max(self._virtual_time, self._finish_tags.get(ticket.publisher, 0))
         self._finish_tags[ticket.publisher] = tag + ticket.cost
         self.queued_costs[ticket.publisher] += ticket.cost
         heapq.heappush(self._heap, (tag, next(self._sequence), ticket))
 
-    def pop_ticket(self) -> Ticket:
-        """Return the next waiting ticket, which the caller must remove."""
-        while True:
-            self._virtual_time, _, ticket = heapq.heappop(self._heap)
-            if ticket.expiry_timer is not None:
-                return ticket
+    def get_next_ticket(self) -> Ticket:
+        while self._heap[0][2].expiry_timer is None:  # It has been removed.
+            heapq.heappop(self._heap)
+        self._virtual_time, _, ticket = self._heap[0]
+        return ticket
 
     def remove_ticket(self, ticket: Ticket) -> None:
         if ticket.expiry_timer is None:
@@ -108,17 +93,6 @@ class _Lane:
         if not self.queued_costs:
             self._heap.clear()
             self._finish_tags.clear()
-
-    def record_commit(self, cost: int, release_time: float, now: float) -> None:
-        if not self.queued_costs:
-            return
-        if self.sample_start is None:
-            self.sample_start, self._sample_cost = release_time, 0
-        self._backlog_time = now
-        self._sample_cost += cost
-        if (duration := now - self.sample_start) >= RATE_SAMPLE_DURATION:
-            self._rates.append(self._sample_cost / duration)
-            self.sample_start, self._sample_cost = now, 0
 
 
 class WriteQueue:
@@ -138,22 +112,19 @@ class WriteQueue:
         Unless this raises, `finish_ticket` must follow.
         """
         lane, now = self._lanes[ticket.is_bulk], self._get_time()
-        if not lane.queued_costs and self._has_capacity(lane) and lane.paced_until <= now:
-            lane.sample_start = None
+        if not lane.queued_costs and self._has_capacity(ticket) and lane.paced_until <= now:
+            lane.meter.end_backlog()
             self._release_ticket(ticket, lane, now)
             return
-        cost = lane.count_cost_ahead(ticket)
-        start_time = now + lane.estimate_commit_time(cost - ticket.cost, now)
-        if start_time > ticket.start_deadline or self._is_late(
-            ticket, cost, ADMITTED_TIME_SHARE, now
-        ):
+        wait = (lane.count_cost_ahead(ticket) - ticket.cost / 2) / lane.meter.get_rate(now)
+        if now + wait > ticket.start_deadline or self._is_late(ticket, wait, now):
             raise OverloadedError(CONGESTION_MESSAGE)
         loop = asyncio.get_running_loop()
         ticket.turn = loop.create_future()
         ticket.expiry_timer = loop.call_later(
             ticket.start_deadline - now, self._expire_ticket, ticket
         )
-        lane.add_ticket(ticket, now)
+        lane.add_ticket(ticket)
         self._release_tickets(now)
 
     def finish_ticket(self, ticket: Ticket, is_committed: bool) -> None:
@@ -167,40 +138,40 @@ class WriteQueue:
         if is_committed:
             latency = now - ticket.release_time
             self._window.record_delivery(ticket.cost, ticket.in_flight_cost, latency)
-            lane.record_commit(ticket.cost, ticket.release_time, now)
-            if lane.queued_costs and lane.paced_until + CATCH_UP_PERIOD < now:
+            if lane.queued_costs:
+                lane.meter.record_commit(ticket.cost, latency, now)
                 self._pause_for_catch_up(lane, now)
         else:
             lane.paced_until -= ticket.pacing_duration
         self._release_tickets(now)
 
     def _pause_for_catch_up(self, lane: _Lane, now: float) -> None:
-        if lane.estimate_commit_time(1, now) and self._has_lagging_member():
+        is_due = lane.paced_until + CATCH_UP_PERIOD < now and lane.meter.get_rate(now) < math.inf
+        if is_due and self._has_lagging_member():
             lane.paced_until = now + CATCH_UP_PAUSE
 
-    def _has_capacity(self, lane: _Lane) -> bool:
-        max_bytes = self._window.max_bytes
+    def _has_capacity(self, ticket: Ticket) -> bool:
+        lane_cost, max_bytes = self._lanes[ticket.is_bulk].in_flight_cost, self._window.max_bytes
         return (
-            self._in_flight_cost < max_bytes
-            or lane.in_flight_cost < GUARANTEED_WINDOW_SHARE * max_bytes
+            not lane_cost
+            or self._in_flight_cost + ticket.cost <= max_bytes
+            or lane_cost + ticket.cost <= GUARANTEED_WINDOW_SHARE * max_bytes
         )
 
-    def _is_late(self, ticket: Ticket, queued_cost: int, time_share: float, now: float) -> bool:
-        lane = self._lanes[ticket.is_bulk]
-        duration = lane.estimate_commit_time(lane.in_flight_cost + queued_cost, now)
-        return duration > time_share * (ticket.deadline - now)
+    def _is_late(self, ticket: Ticket, wait: float, now: float) -> bool:
+        latency = self._lanes[ticket.is_bulk].meter.estimate_latency(ticket.cost, now)
+        return now + wait + LATENCY_MARGIN * latency > ticket.deadline
 
     def _release_tickets(self, now: float) -> None:
         for lane in self._lanes:
-            while lane.queued_costs and self._has_capacity(lane):
+            while lane.queued_costs and self._has_capacity(ticket := lane.get_next_ticket()):
                 if lane.paced_until > now:
                     self._arm_pacing_timer(lane.paced_until - now)
                     break
-                ticket = lane.pop_ticket()
                 lane.remove_ticket(ticket)
                 if ticket.turn is None or ticket.turn.done():
                     continue
-                if self._is_late(ticket, ticket.cost, RELEASED_TIME_SHARE, now):
+                if self._is_late(ticket, 0.0, now):
                     fail_future(ticket.turn, OverloadedError(CONGESTION_MESSAGE))
                 else:
                     self._release_ticket(ticket, lane, now)
@@ -220,7 +191,7 @@ class WriteQueue:
         lane.remove_ticket(ticket)
         if ticket.turn is None or ticket.turn.done():
             return
-        if lane.estimate_commit_time(ticket.cost, self._get_time()):
+        if lane.meter.get_rate(self._get_time()) < math.inf:
             fail_future(ticket.turn, OverloadedError(CONGESTION_MESSAGE))
         else:
             ticket.turn.set_result(None)

@@ -130,3 +130,13 @@ def test_member_that_loses_its_leader_stops_deferring():
     group.isolate_members(6)
     group.run_until(lambda: group[6].local.leader_id is None)
     group.run_until(lambda: group[6].log.synced_index == group[6].log.last_index, timeout=0.002)
+
+
+def test_three_followers_sync_routine_entries_if_all_disks_are_slow():
+    group = start_selective_group()
+    for server in group.running:
+        server.sync_delay = 0.02 + 0.001 * server.id
+    for _ in range(200):
+        group.commit_write(is_routine=True)
+        group.run_for(0.01)
+    assert sum(count_syncs(group, 20, is_routine=True)) <= 3 * 20 + 5

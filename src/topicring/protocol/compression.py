@@ -1,0 +1,23 @@
+"""Large log commands are compressed once, by the leader, for every member's link and disk.
+
+From protocol version 6 on. In MessagePack, a zstd frame starts with an integer, as no command does.
+"""
+
+import zstandard
+
+# A smaller command would save neither a page nor a TLS record.
+MIN_COMPRESSED_BYTES = 4096
+_LEVEL = 1
+
+
+def compress_command(command: bytes) -> bytes:
+    return zstandard.compress(command, _LEVEL)
+
+
+def decompress_command(command: bytes) -> bytes:
+    return zstandard.decompress(command) if command.startswith(zstandard.FRAME_HEADER) else command
+
+
+def get_decompressed_size(command: bytes) -> int:
+    is_compressed = command.startswith(zstandard.FRAME_HEADER)
+    return zstandard.frame_content_size(command) if is_compressed else len(command)
