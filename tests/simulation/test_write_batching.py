@@ -6,6 +6,7 @@ import pytest
 from tests.support.simulation.health_steps import get_voters, register_batch
 from tests.support.simulation.script import define_script_test, run_script
 from tests.support.simulation.write_steps import delete_absent_key
+from topicring.protocol.compression import get_decompressed_size
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.runtime.overload import TARGET_LAG, OverloadMonitor
 
@@ -37,6 +38,7 @@ def test_large_command_is_compressed_once_every_member_can_read_that(older_names
         log = leader.replica.log
         with mock.patch.object(log, "submit_command", wraps=log.submit_command) as submit_command:
             assert await register_batch(controller, leader, row_count=100)
-        assert (len(submit_command.call_args.args[0]) > 100_000) == bool(older_names)
+        command = submit_command.call_args.args[0]
+        assert (len(command) == get_decompressed_size(command)) == bool(older_names)
 
     run_script(run_steps, (5,), older_names=older_names)

@@ -1,8 +1,10 @@
 """Script steps that write to a group, and read its members' health."""
 
 import asyncio
+import base64
 import contextlib
 import itertools
+import random
 
 MAX_STALL = 10.0  # Virtual seconds.
 
@@ -40,10 +42,15 @@ async def limit_write_stall(controller, node, key=None, max_stall=MAX_STALL):
     assert stall < max_stall
 
 
+def _generate_source(number):
+    """Return text that compression hardly shortens."""
+    return f"{number}/{base64.b85encode(random.Random(number).randbytes(800)).decode()}"
+
+
 async def register_batch(controller, node, row_count=100, timeout=MAX_STALL):
     """Register about 1 KB a row, in the first range. Return whether all are acknowledged."""
     client = controller.client
     vectors = [client.history.get_vector(get_key(controller))] * row_count
-    sources = [f"{client.history.take_tick()}/{'x' * 1000}" for _ in vectors]
+    sources = [_generate_source(client.history.take_tick()) for _ in vectors]
     request = client.create_registration("importer", vectors, sources)
     return await client.send_write(request, timeout, node)
