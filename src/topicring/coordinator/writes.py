@@ -413,6 +413,7 @@ class _SpanWrite:
         self, peer: PeerInfo, call: asyncio.Future[WriteResult]
     ) -> WriteResult:
         """Abandon `call` once `peer` has a successor: a slow link never counts as stalled."""
+        timer: asyncio.TimerHandle
 
         def check_leader() -> None:
             nonlocal timer
