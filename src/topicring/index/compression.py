@@ -3,6 +3,7 @@
 import functools
 import threading
 from collections.abc import Iterable
+from typing import cast
 
 import numpy as np
 import zstandard
@@ -83,4 +84,5 @@ def _wrap_spans(spans: Spans) -> zstandard.BufferWithSegments:
 
 
 def _list_buffers(buffers: zstandard.BufferWithSegmentsCollection) -> list[bytes]:
-    return [buffers[index].tobytes() for index in range(len(buffers))]
+    """Return objects that `len` and `bytes.join` accept, without a copy of their bytes."""
+    return list(cast(Iterable[bytes], buffers))

@@ -60,8 +60,8 @@ def build_index(segment: Segment, index_key: IndexKey) -> FieldIndex:
 
     field, row_count = (*join_strings(index_key.field), index_key.is_time), len(segment.states)
     chunk_rows = max(1, _CHUNK_BYTES * row_count // segment.encoded_bytes)
-    sample_count = min(row_count // MIN_ROWS_PER_SAMPLE, MAX_SAMPLE_COUNT)
-    sample_rows = np.arange(sample_count) * row_count // max(sample_count, 1)
+    sample_count = min(-(-row_count // MIN_ROWS_PER_SAMPLE), MAX_SAMPLE_COUNT)
+    sample_rows = np.arange(sample_count) * row_count // sample_count
     samples: list[bytes] = []
     for start in range(0, sample_count, chunk_rows):
         keys, lengths = _sample_keys(

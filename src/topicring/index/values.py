@@ -34,6 +34,7 @@ NO_ELEMENT = -1
 PAYLOAD_WORK = 8
 BYTES_PER_WORK = 16
 
+_SKIPPED_BYTES = 32
 _QUOTE, _BACKSLASH, _COMMA, _MINUS, _POINT, _ZERO, _NINE = b'"\\,-.09'
 _OPEN_LIST, _OPEN_OBJECT, _CLOSE_OBJECT = b"[{}"
 _LETTER_E, _LETTER_F, _LETTER_T, _LETTER_U = b"eftu"
@@ -73,17 +74,34 @@ def join_strings(strings: Sequence[bytes]) -> tuple[Bytes, Rows]:
 
 
 @compile_kernel(forceinline=True)
+def _find_closing_quote(text: Bytes, offset: int, stop: int) -> int:
+    """Return the offset of the quote that ends a string, which has started before `offset`."""
+    while True:
+        while offset + _SKIPPED_BYTES <= stop:
+            special_count = np.uint8(0)
+            for index in range(_SKIPPED_BYTES):  # One SIMD comparison.
+                byte = text[np.uint64(offset + index)]
+                special_count = np.uint8(special_count + ((byte == _QUOTE) | (byte == _BACKSLASH)))
+            if special_count:
+                break
+            offset += _SKIPPED_BYTES
+        while offset < stop and text[np.uint64(offset)] != _QUOTE:
+            offset += 1
+            if text[np.uint64(offset - 1)] == _BACKSLASH:
+                offset += 1
+                break
+        else:
+            return offset
+
+
+@compile_kernel(forceinline=True)
 def find_delimiter(text: Bytes, offset: int, stop: int) -> int:
     """Return the offset of the comma or bracket that ends the value or member at `offset`."""
     depth = 0
     while offset < stop:
         byte = text[np.uint64(offset)]
         if byte == _QUOTE:
-            offset += 1
-            while offset < stop and text[np.uint64(offset)] != _QUOTE:
-                if text[np.uint64(offset)] == _BACKSLASH:
-                    offset += 1
-                offset += 1
+            offset = _find_closing_quote(text, offset + 1, stop)
         elif byte | 0x20 == _OPEN_OBJECT:  # Or a list.
             depth += 1
         elif byte | 0x20 == _CLOSE_OBJECT or byte == _COMMA:

@@ -26,7 +26,8 @@ MAX_CANDIDATE_COUNT = 4096  # Sorting them takes about 0.1 ms.
 # building the missing indexes is added, so that a filter which keeps 0.1% waits for no build.
 MAX_UNMASKED_WORK = 200_000
 _LOOKUP_WORK = 2_000
-_COLD_READ_WORK = 250  # Of a cached payload.
+_COLD_READ_WORK = 300  # Of a cached payload.
+_PAGE_ROW_WORK = 40  # Of ordering and encoding a row of a page after the first.
 _MAX_PAGE_GROWTH = 8
 _MAX_PAGE_ROWS = 1 << 16
 # A page's payloads are read in parts of this size, or of k, so that few are read in vain.
@@ -94,7 +95,7 @@ class TableView:
         """Test growing pages of the nearest rows until `k` qualify."""
         k, after, page_rows = query.k, query.after or BEFORE_ALL_ROWS, query.k
         matches, match_count, tested_count = NO_HITS, 0, 0
-        part_bytes = max(k, _PART_ROWS) * _HIT_BYTES
+        first_work, part_bytes = self.work, max(k, _PART_ROWS) * _HIT_BYTES
         while True:
             max_work = min(final_work - self.work, sys.maxsize)
             page = self._searcher.find_nearest_rows(
@@ -102,6 +103,7 @@ class TableView:
             )
             self.work += self._searcher.get_work()
             hits = np.frombuffer(page := page or b"", HIT_DTYPE)
+            self.work += _PAGE_ROW_WORK * len(hits) if tested_count else 0
             for start in range(0, len(page), part_bytes):
                 self._check_cancelled()
                 encoded = self._read_hits(page[start : start + part_bytes], final_work, may_block)
@@ -125,7 +127,10 @@ class TableView:
             after = distance, self._segments[segment].get_key(row)
             # Twice the rows that the share of matches so far predicts.
             page_rows = 2 * (k - match_count) * tested_count // max(match_count, 1) + k // 2
-            page_rows = min(page_rows, _MAX_PAGE_GROWTH * tested_count, _MAX_PAGE_ROWS)
+            # No more than the remaining work allows, at the cost of a row so far.
+            affordable_rows = (final_work - self.work) * tested_count // (self.work - first_work)
+            max_rows = min(_MAX_PAGE_GROWTH * tested_count, affordable_rows + k, _MAX_PAGE_ROWS)
+            page_rows = min(page_rows, max_rows)
 
     def _read_hits(self, rows: bytes, final_work: int, may_block: bool) -> bytes | None:
         """Return the encoded hits of `rows`, unless that needs the disk or too much work."""

@@ -24,6 +24,7 @@ from tests.support.reference_table import (
     list_rows,
 )
 from tests.support.segment_files import RecordingStore, search_table, use_small_segments
+from tests.support.tables import build_table
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.buffer import MAX_SEARCHED_ROWS
 from topicring.index.capture import EXPORT_BATCH_BYTES
@@ -33,8 +34,10 @@ from topicring.index.merge_policy import BULK_POLICY, IDLE_POLICY, STEADY_POLICY
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import DescriptorBatch, compute_payload_digests
 from topicring.model.descriptor import encode_metadata, encode_payload
+from topicring.model.filters import compile_filter
 from topicring.model.keys import decode_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
+from topicring.model.query import Query
 
 MANIFEST = Manifest(exchange_id="test", dimensions=3)
 PUBLISHERS = ["al", "alice", "bob"]
@@ -400,6 +403,13 @@ def check_warm_up():
     expected = count_signatures()
     with use_small_segments():
         TableModel(0).run_operations(400)
+    table = build_table([{"n": row, "text": "x" * (row % 400)} for row in range(600)])
+    table.capture().persist(RecordingStore())
+    for conditions in ({"metadata.n": 7}, {"publisher": "b"}, {"source": "source"}):
+        view = table.freeze_view()
+        for _ in range(2):
+            view.search(Query(bytes(8), 5, 9.0, True, None, compile_filter(conditions)), KEY_SPACE)
+            view.work += 1 << 40  # Masks are due.
     create_table().is_any_within(bytes(12), bytes(24), 1)
     assert count_signatures() == expected
 
