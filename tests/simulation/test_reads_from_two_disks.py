@@ -175,7 +175,8 @@ async def apply_write_on_two_disks(controller, is_deletion):
 
 
 @pytest.mark.parametrize("is_deletion", [False, True], ids=["registration", "deletion"])
-def test_only_reads_that_a_write_on_two_disks_could_change_are_partial(is_deletion):
+@pytest.mark.parametrize("dimensions", [2, 40])
+def test_only_reads_that_a_write_on_two_disks_could_change_are_partial(is_deletion, dimensions):
     async def script(controller):
         client = controller.client
         key, far_key, (leader, second, third) = await apply_write_on_two_disks(
@@ -195,7 +196,7 @@ def test_only_reads_that_a_write_on_two_disks_could_change_are_partial(is_deleti
         await asyncio.sleep(10.0)
         assert await client.get_descriptor(key, second) is not is_deletion
 
-    run_script(script, [3], request_rate=0.001)
+    run_script(script, [3], request_rate=0.001, dimensions=dimensions)
 
 
 def test_reply_to_select_ends_before_the_first_query_that_the_write_could_change():

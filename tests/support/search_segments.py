@@ -17,7 +17,8 @@ def encode_key(index):
 class SegmentedRows:
     """Row i has the key `encode_key(i)`, and is in the segment `owners[i]`."""
 
-    def __init__(self, vectors, metric="l2", owners=None):
+    def __init__(self, vectors, metric="l2", owners=None, rotation=None):
+        self.rotation, self.read_count = rotation, 0
         self.vectors, self.metric = np.array(vectors, np.float32), metric
         owners = np.zeros(len(vectors), np.int64) if owners is None else owners
         self.indices = [np.flatnonzero(owners == owner) for owner in np.unique(owners)]
@@ -27,8 +28,14 @@ class SegmentedRows:
         vectors, keys = self.vectors[indices], np.zeros((len(indices), KEY_BYTES // 8), ">u8")
         keys[:, 0] = indices + 1
         structure = np.zeros(compute_structure_bytes(*vectors.shape), np.uint8)
-        build_structure(vectors, structure)
-        return SearchSegment(structure, keys.view(np.uint64), vectors, np.ones(len(keys), np.uint8))
+        build_structure(vectors, structure, self.rotation)
+
+        def read_vectors(rows):
+            self.read_count += len(rows)
+            return vectors[rows].tobytes()
+
+        states = np.ones(len(keys), np.uint8)
+        return SearchSegment(structure, keys.view(np.uint64), vectors, states, None, read_vectors)
 
     def rank_rows(self, vector, interval=KEY_SPACE):
         """Return the (distance, key) of the nearest 2,000 live rows in `interval`, ascending."""

@@ -34,5 +34,7 @@ class RecordingStore(MemoryFileStore):
 
 
 def search_table(table, *arguments):
+    if table.is_wide:
+        return table.freeze_search(*arguments).load()
     result = table.search(*arguments)
     return result.load() if isinstance(result, PendingHits) else result

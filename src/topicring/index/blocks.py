@@ -4,6 +4,8 @@ The checksums are in the hot part. Every read of a file verifies each block that
 read that may not block raises `BlockingIOError` unless all its bytes are in the page cache.
 """
 
+from typing import cast
+
 import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
@@ -30,6 +32,10 @@ class MemoryBlocks:
 
     def read_spans(self, starts: Offsets, lengths: Offsets, may_block: bool) -> Spans:
         return Spans(self.data, starts, lengths)
+
+    def read_blocks(self, blocks: list[int], block_bytes: int) -> bytes:
+        data = self.data.data
+        return b"".join([data[block * block_bytes : (block + 1) * block_bytes] for block in blocks])
 
 
 class FileBlocks:
@@ -83,6 +89,23 @@ class FileBlocks:
         shifts = compute_offsets(run_lengths)[:-1] - run_starts
         run_indices = is_boundary[:-1].cumsum() - 1
         return Spans(view_read_only(b"".join(parts)), starts + shifts[run_indices], lengths)
+
+    def read_blocks(self, blocks: list[int], block_bytes: int) -> bytes:
+        """Concatenate a few scattered blocks, without the fixed cost of `read_spans`."""
+        file, first, checksums = self._file, self._offset, self._checksums
+        parts = [file.try_read_at(first + block * block_bytes, block_bytes) for block in blocks]
+        if None in parts:
+            offsets = [first + block * block_bytes for block in blocks]
+            for offset, part in zip(offsets, parts, strict=True):
+                if part is None:
+                    file.prefetch(offset, block_bytes)
+            pairs = zip(offsets, parts, strict=True)
+            parts = [part or file.read_at(offset, block_bytes) for offset, part in pairs]
+        loaded = cast(list[bytes], parts)
+        for block, part in zip(blocks, loaded, strict=True):
+            if xxh3_64_intdigest(part) != checksums[block]:
+                self._verify_blocks(block, part)
+        return b"".join(loaded)
 
     def _verify_blocks(self, block: int, data: bytes) -> memoryview:
         view, block_bytes, checksums = memoryview(data), self._block_bytes, self._checksums

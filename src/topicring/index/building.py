@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
+from topicring.curve.rotation import Rotation
 from topicring.index.blocks import BlockWriter, MemoryBlocks
 from topicring.index.columns import (
     INSIDE_BOUNDS,
@@ -101,7 +102,10 @@ class _RecordWriter:
 
 
 def build_segment(
-    batches: Iterable[DescriptorBatch], bounds: tuple[float, float], store: FileStore | None = None
+    batches: Iterable[DescriptorBatch],
+    bounds: tuple[float, float],
+    rotation: Rotation | None,
+    store: FileStore | None = None,
 ) -> Segment:
     """Return the segment of non-empty `batches`, whose keys ascend. It blocks on `store`."""
     described: Iterator[tuple[_RowData, Spans]] = (_describe_batch(b, bounds) for b in batches)
@@ -119,7 +123,7 @@ def build_segment(
     arrays = [np.concatenate(columns.pop(0), out=target) for target in (keys, vectors)]
     arrays += map(_concatenate_arrays, columns)
     columns.clear()
-    return _finish_segment(_RowData(*arrays), structure, writer)  # type: ignore[arg-type]
+    return _finish_segment(_RowData(*arrays), structure, rotation, writer)  # type: ignore[arg-type]
 
 
 def merge_segments(
@@ -153,7 +157,7 @@ def merge_segments(
         heads.data,
         cold.gather_cold_digests(),
     )
-    return _finish_segment(rows, structure, writer)
+    return _finish_segment(rows, structure, selection.parts[0][0].rotation, writer)
 
 
 def _read_records(rows: RowSelection, dictionary: Dictionary | None) -> Spans:
@@ -209,9 +213,11 @@ def _concatenate_arrays(arrays: Sequence[NDArray[Any]]) -> NDArray[Any]:
     return np.concatenate(arrays, out=allocate_array(sum(map(len, arrays)), arrays[0].dtype))
 
 
-def _finish_segment(rows: _RowData, structure: Bytes, writer: _RecordWriter) -> Segment:
+def _finish_segment(
+    rows: _RowData, structure: Bytes, rotation: Rotation | None, writer: _RecordWriter
+) -> Segment:
     row_count, dimensions = rows.vectors.shape
-    build_structure(rows.vectors, structure)
+    build_structure(rows.vectors, structure, rotation)
     bloom_filter = allocate_array(-(-row_count // BLOOM_ROWS_PER_WORD), np.uint64)
     fill_bloom_filter(rows.keys, bloom_filter)
     publisher_ids, locations = (allocate_array(row_count, np.uint32) for _ in range(2))
@@ -249,7 +255,7 @@ def _finish_segment(rows: _RowData, structure: Bytes, writer: _RecordWriter) -> 
         MemoryBlocks(rows.vectors.reshape(-1).view(np.uint8)) if is_wide else None,
         None,
     )
-    segment = Segment(dimensions, arrays, structure, rows.states, cold, writer.dictionary)
+    segment = Segment(dimensions, arrays, structure, rows.states, cold, writer.dictionary, rotation)
     if writer.block_writer is not None:
         finish_segment_file(segment, writer.block_writer)
     return segment

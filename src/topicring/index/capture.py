@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from topicring.curve.interval import Interval
 from topicring.curve.jit import compile_kernel
+from topicring.curve.rotation import Rotation
 from topicring.index.building import merge_segments
 from topicring.index.columns import DELETED, OUTSIDE_BOUNDS, Rows
 from topicring.index.row_selection import RowSelection
@@ -102,13 +103,13 @@ class TableCapture:
         return counts
 
 
-def open_segments(content: Content, dimensions: int) -> list[Segment]:
+def open_segments(content: Content, dimensions: int, rotation: Rotation | None) -> list[Segment]:
     """Return the segments that `TableCapture.persist` stored. This blocks."""
     chunks, segments = list(content.chunks), []
     if len(chunks) != len(content.files):
         raise CorruptDataError(f"a table has {len(content.files)} files, and {len(chunks)} chunks")
     for chunk, file in zip(chunks, content.files, strict=True):
-        segments.append(open_segment(file, dimensions, _decode_marks(chunk, file.ref)))
+        segments.append(open_segment(file, dimensions, rotation, _decode_marks(chunk, file.ref)))
     return segments
 
 

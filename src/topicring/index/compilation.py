@@ -19,6 +19,7 @@ from topicring.index.hits import NO_HITS, encode_hits
 from topicring.index.merge_policy import MergePlan
 from topicring.index.row_selection import encode_source_stub
 from topicring.index.search.searcher import warm_up_search
+from topicring.index.search.wide_encoding import warm_up_clustering
 from topicring.index.segment import Segment, list_columns
 from topicring.index.table import DescriptorTable
 from topicring.index.values import build_program
@@ -33,7 +34,11 @@ def warm_up_kernels(manifest: Manifest) -> None:
         job()
     batch = build_batch(manifest, "publisher", np.ones((1, manifest.dimensions)), ["source"])
     table = DescriptorTable.from_batches(manifest, [batch.take([0]).encode()])
-    table.search(batch.vector_data, 1, math.inf, KEY_SPACE)
+    if table.is_wide:
+        table.freeze_search(batch.vector_data, 1, math.inf, KEY_SPACE).load()
+        warm_up_clustering()
+    else:
+        table.search(batch.vector_data, 1, math.inf, KEY_SPACE)
     table.select_keys(batch.key_data).read_stubs()
     encode_source_stub("source")
     table.scan(KEY_SPACE, 1)
@@ -47,7 +52,7 @@ def _build_example(key_byte: int = 0) -> Segment:
     payload = encode_payload("publisher", "source", metadata)
     offsets = np.array([0, len(payload)], np.uint32).tobytes()
     batch = DescriptorBatch(1, bytes([key_byte]) * KEY_BYTES, bytes(4), offsets, payload)
-    return build_segment([batch], (0.0, 1.0))
+    return build_segment([batch], (0.0, 1.0), None)
 
 
 def _warm_up_hits() -> None:

@@ -1,6 +1,7 @@
 """A segment: rows sorted by key, immutable except that a row can be marked as deleted."""
 
 import threading
+import weakref
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES, Interval, increment_key
 from topicring.curve.jit import bind_on_first_call
+from topicring.curve.rotation import Rotation
 from topicring.index import columns, keys
 from topicring.index.blocks import Blocks
 from topicring.index.columns import DELETED, KEY_WORDS, Columns, HotArrays, KeyWords, Rows
@@ -81,6 +83,7 @@ class Segment:
     """Any thread may read its immutable data. Only the table's thread uses `states`."""
 
     __slots__ = (
+        "_frozen_states",
         "_live_count",
         "_live_span",
         "arrays",
@@ -94,6 +97,7 @@ class Segment:
         "hot_bytes",
         "missing_fields",
         "payload_bytes",
+        "rotation",
         "search_segment",
         "states",
         "unindexed_work",
@@ -107,8 +111,10 @@ class Segment:
         states: Bytes,
         cold: ColdPart,
         dictionary: Dictionary | None,
+        rotation: Rotation | None,
     ) -> None:
         self.dimensions = dimensions
+        self.rotation = rotation  # That of its search structure.
         self.arrays = arrays
         self.states = states
         self.cold = cold
@@ -124,6 +130,8 @@ class Segment:
         self.hot_bytes = sum(array.nbytes for array in (*arrays, structure, states))
         self._live_count = np.array([np.count_nonzero(states)], np.int64)
         self._live_span = 0, len(states)  # No row outside it will be live.
+        # The last copy of `states` that a search may still use, and its live count.
+        self._frozen_states: tuple[int, weakref.ref[Bytes]] | None = None
         self.columns = _create_columns(arrays, states, self._live_count)
         self.search_segment = SearchSegment(structure, arrays.keys, arrays.vectors, states)
 
@@ -140,6 +148,19 @@ class Segment:
     def is_resident(self) -> bool:
         """Whether no read of it needs the disk now."""
         return self.cold.file is None or not self.cold_bytes
+
+    def freeze_search_segment(self) -> SearchSegment:
+        """Return the rows as they are now. Searches share a copy until a row is deleted."""
+        frozen, live_count = self._frozen_states, self.live_count
+        if frozen is None or frozen[0] != live_count or (states := frozen[1]()) is None:
+            states = self.states.copy()
+            self._frozen_states = live_count, weakref.ref(states)
+        return SearchSegment(*self.search_segment[:3], states, None, self._read_vector_data)
+
+    def _read_vector_data(self, rows: list[int]) -> bytes:
+        if (blocks := self.cold.vectors) is None:
+            return self.arrays.vectors[rows].tobytes()
+        return blocks.read_blocks(rows, 4 * self.dimensions)
 
     def scale_to_live_rows(self, byte_count: int) -> int:
         """Return the live rows' share of `byte_count`, if they are of average size."""

@@ -18,6 +18,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from topicring.curve.rotation import Rotation
 from topicring.index.blocks import BlockWriter, FileBlocks, MemoryBlocks
 from topicring.index.columns import HOT_DTYPES, HotArrays
 from topicring.index.compression import load_dictionary
@@ -116,7 +117,9 @@ def finish_segment_file(segment: Segment, payload_writer: BlockWriter) -> Stored
     return file
 
 
-def open_segment(file: StoredFile, dimensions: int, states: Bytes) -> Segment:
+def open_segment(
+    file: StoredFile, dimensions: int, rotation: Rotation | None, states: Bytes
+) -> Segment:
     """Read and verify the hot part of `file`. This blocks, and may raise `CorruptDataError`."""
     header = _read_header(file)
     found = header.version, header.dimensions, header.row_count
@@ -154,11 +157,11 @@ def open_segment(file: StoredFile, dimensions: int, states: Bytes) -> Segment:
     dictionary = (
         load_dictionary(dictionary_data, header.dictionary_ratio) if dictionary_data else None
     )
-    segment = Segment(dimensions, arrays, structure, states, cold, dictionary)
+    segment = Segment(dimensions, arrays, structure, states, cold, dictionary, rotation)
     if header.structure_version == STRUCTURE_VERSION:
         read_section("structure", np.uint8, structure)
     else:
-        build_structure(segment.read_vectors(np.arange(len(states))), structure)
+        build_structure(segment.read_vectors(np.arange(len(states))), structure, rotation)
     return segment
 
 

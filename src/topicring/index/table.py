@@ -21,6 +21,7 @@ from topicring.index.compaction import Compaction
 from topicring.index.field_index import is_indexing_due
 from topicring.index.hits import PendingHits, encode_hits
 from topicring.index.merge_policy import BULK_POLICY, MergePolicy, plan_merge
+from topicring.index.pending_search import PendingSearch
 from topicring.index.row_selection import MAX_CACHED_READ_COUNT, RowSelection
 from topicring.index.rows import (
     ABSENT_ROW,
@@ -33,10 +34,12 @@ from topicring.index.rows import (
 from topicring.index.scan_page import ScanPage
 from topicring.index.search.distance import is_any_within
 from topicring.index.search.searcher import HIT_DTYPE, Searcher
+from topicring.index.search.wide_searcher import WideSearch
 from topicring.index.segment import Segment, are_vectors_cold, get_segment_limits, list_columns
 from topicring.index.view import FilteredHits, TableView
 from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import encode_payload_prefix, encode_source_field
+from topicring.model.grid import get_rotation
 from topicring.model.keys import are_keys_ascending, count_keys, split_keys
 from topicring.model.manifest import Manifest
 from topicring.model.query import Query
@@ -77,7 +80,9 @@ class DescriptorTable:
     def __init__(self, manifest: Manifest, segments: Iterable[Segment] = ()) -> None:
         self.is_searched = False  # Since the last flush. It keeps the buffer small.
         self._dimensions = manifest.dimensions
+        self.is_wide = are_vectors_cold(manifest.dimensions)
         self._bounds = manifest.bounds
+        self._rotation = get_rotation(manifest)
         self._is_cosine = manifest.metric == "cosine"
         self._compaction: Compaction | None = None
         self._buffer = WriteBuffer()
@@ -90,7 +95,7 @@ class DescriptorTable:
 
         Raises `CorruptDataError` if a chunk or a hot part is damaged.
         """
-        return cls(manifest, open_segments(content, manifest.dimensions))
+        return cls(manifest, open_segments(content, manifest.dimensions, get_rotation(manifest)))
 
     @classmethod
     def from_batches(
@@ -104,7 +109,8 @@ class DescriptorTable:
         table = cls(manifest)
         numbered = table._number_runs(encoded_batches)
         for _, run in itertools.groupby(numbered, key=lambda item: item[0]):
-            table._add_segment(build_segment((batch for _, batch in run), manifest.bounds, store))
+            batches = (batch for _, batch in run)
+            table._add_segment(build_segment(batches, manifest.bounds, table._rotation, store))
         return table
 
     def _number_runs(
@@ -146,8 +152,7 @@ class DescriptorTable:
         max_rows, max_bytes = get_segment_limits(self._dimensions)
         row_count = self.row_count
         share = 1 / max(1, row_count / max_rows, encoded / max_bytes)
-        is_wide = are_vectors_cold(self._dimensions)
-        scratch = row_count * (_MERGE_SCRATCH_BYTES + is_wide * 4 * self._dimensions)
+        scratch = row_count * (_MERGE_SCRATCH_BYTES + self.is_wide * 6 * self._dimensions)
         merge_sizes = int(share * (memory + scratch)), int(share * stored)
         return TableSizes(encoded, memory, stored, unpersisted, *merge_sizes)
 
@@ -200,9 +205,9 @@ class DescriptorTable:
         self, vector: bytes, k: int, radius: float, interval: Interval
     ) -> list[RawHit] | PendingHits:
         """Return the `k` lowest (distance, key, payload) in `interval` and within `radius`."""
-        if len(vector) != 4 * self._dimensions or not 1 <= k <= MAX_SEARCH_HITS:
-            self._check_vector(vector)
-            raise ValueError(f"k must be in 1..{MAX_SEARCH_HITS}, got {k}")
+        if self.is_wide or len(vector) != 4 * self._dimensions or not 1 <= k <= MAX_SEARCH_HITS:
+            self._check_search(vector, k)
+            raise ValueError("wide vectors are searched by freeze_search")
         buffer = self._buffer
         if buffer.row_count > MAX_SEARCHED_ROWS:
             self._flush_buffer()
@@ -225,6 +230,17 @@ class DescriptorTable:
             return pending
         return pending.hits
 
+    def freeze_search(
+        self, vector: bytes, k: int, radius: float, interval: Interval
+    ) -> PendingSearch:
+        """Like `search`, for wide vectors. It captures the rows now, and scans none."""
+        self._check_search(vector, k)
+        self._flush_buffer()
+        self.is_searched = True
+        frozen = [segment.freeze_search_segment() for segment in self._segments]
+        search = WideSearch(frozen, self._is_cosine, self._rotation, vector, k, radius, interval)
+        return PendingSearch(search, self._segments, self._columns)
+
     def find_radius(self, vector: bytes, k: int, interval: Interval) -> float:
         """Return the distance of the last hit of a search, or infinity. This reads no payload."""
         self._check_vector(vector)
@@ -234,6 +250,8 @@ class DescriptorTable:
 
     def try_search(self, query: Query, interval: Interval, max_work: int) -> FilteredHits | None:
         """Like `search`, with options. Return None if that needs the disk, or over `max_work`."""
+        if self.is_wide:
+            return None
         if self._buffer.row_count > MAX_SEARCHED_ROWS:
             self._flush_buffer()
         result = self._create_view(is_frozen=False).try_search(query, interval, max_work)
@@ -406,7 +424,12 @@ class DescriptorTable:
     def _create_view(self, *, is_frozen: bool) -> TableView:
         self.is_searched = True
         return TableView(
-            self._segments, self._columns, self._dimensions, self._is_cosine, is_frozen=is_frozen
+            self._segments,
+            self._columns,
+            self._dimensions,
+            self._is_cosine,
+            self._rotation,
+            is_frozen=is_frozen,
         )
 
     def _is_any_buffered(self, keys: bytes) -> bool:
@@ -419,7 +442,7 @@ class DescriptorTable:
             return
         empty_buffer = WriteBuffer()
         if self._buffer.live_rows:
-            segment = build_segment([self._buffer.build_batch()], self._bounds)
+            segment = build_segment([self._buffer.build_batch()], self._bounds, self._rotation)
             self._set_segments([*self._segments, segment])
         self._buffer, self.is_searched = empty_buffer, False
         self._merge_small_segments()
@@ -454,7 +477,8 @@ class DescriptorTable:
         segments = [segment for segment in segments if segment.live_count or segment is kept]
         segments.sort(key=lambda segment: -len(segment.states))
         columns = list_columns(segments)
-        searcher = Searcher((segment.search_segment for segment in segments), self._is_cosine)
+        searched = [] if self.is_wide else [segment.search_segment for segment in segments]
+        searcher = Searcher(searched, self._is_cosine)
         self._segments, self._columns, self._searcher = segments, columns, searcher
 
     def _find_key_at_rank(self, segment: Segment, interval: Interval, rank: int) -> bytes | None:
@@ -468,6 +492,11 @@ class DescriptorTable:
         row = bisect.bisect_right(range(span.stop), rank, span.start, key=compute_rank) - 1
         is_found = row >= span.start and segment.states[row] and compute_rank(row) == rank
         return segment.get_key(row) if is_found else None
+
+    def _check_search(self, vector: bytes, k: int) -> None:
+        self._check_vector(vector)
+        if not 1 <= k <= MAX_SEARCH_HITS:
+            raise ValueError(f"k must be in 1..{MAX_SEARCH_HITS}, got {k}")
 
     def _check_vector(self, vector: bytes) -> None:
         if len(vector) != 4 * self._dimensions:

@@ -1,17 +1,21 @@
 """Searches with options, on a table's segments as they were at one time."""
 
 import sys
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
 
 from topicring.curve.interval import Interval
+from topicring.curve.rotation import Rotation
 from topicring.index.columns import Columns
 from topicring.index.field_index import estimate_build_work, find_candidates, select_rows
 from topicring.index.filtered_search import append_matches
 from topicring.index.hits import NO_HITS, PendingHits, encode_hits
+from topicring.index.pending_search import MAX_PASS_SEARCHES, PendingSearch, run_searches
 from topicring.index.search.searcher import BEFORE_ALL_ROWS, HIT_DTYPE, Searcher
-from topicring.index.segment import Segment
+from topicring.index.search.wide_searcher import WideSearch, WideSearcher
+from topicring.index.segment import Segment, are_vectors_cold
 from topicring.index.values import build_program
 from topicring.model.api import MAX_K
 from topicring.model.filters import Filter, IndexKey
@@ -49,6 +53,7 @@ class TableView:
         columns: list[Columns],
         dimensions: int,
         is_cosine: bool,
+        rotation: Rotation | None,
         *,
         is_frozen: bool,
     ) -> None:
@@ -56,13 +61,12 @@ class TableView:
         self.is_cancelled = False  # Another thread may set it to end `search` early.
         self._vector_bytes = 4 * dimensions
         self._segments, self._columns, self._is_cosine = segments, columns, is_cosine
-        self._unfiltered = [segment.search_segment for segment in segments]
-        if is_frozen:
-            self._unfiltered = [
-                segment._replace(states=segment.states.copy()) for segment in self._unfiltered
-            ]
-        self._filtered = self._unfiltered
-        self._searcher = Searcher([], is_cosine)
+        self._is_wide, self._rotation = are_vectors_cold(dimensions), rotation
+        self._filtered = self._unfiltered = [
+            segment.freeze_search_segment() if is_frozen else segment.search_segment
+            for segment in segments
+        ]
+        self._searcher: Searcher | WideSearcher  # Of `_filtered`, once there is a `_filter`.
         self._filter: Filter | None = None
         self._mask_due_work = sys.maxsize  # The value of `work` from which masks pay.
         self._missing_fields: list[tuple[Segment, tuple[IndexKey, ...]]] = []
@@ -72,13 +76,11 @@ class TableView:
     ) -> FilteredHits | None:
         """Return None if this exceeds `max_work`, or if `search` is due to make masks.
 
-        Unless it `may_block`, also return None if a payload is not cached.
+        Unless it `may_block`, also return None if a payload is not cached, or the vectors are wide.
         """
-        if len(query.vector) != self._vector_bytes or not 1 <= query.k <= MAX_K:
-            raise ValueError(
-                f"a query must have a vector of {self._vector_bytes} bytes and k in 1..{MAX_K}, "
-                f"got {len(query.vector)} bytes and k={query.k}"
-            )
+        self._check_query(query)
+        if self._is_wide and not may_block:
+            return None
         self._use_filter(query.filter)
         if self.work > self._mask_due_work:
             return None
@@ -162,13 +164,46 @@ class TableView:
                         states=unmasked.states * mask,
                         listed_rows=np.flatnonzero(mask) if is_sparse else None,
                     )
-            self._searcher = Searcher(self._filtered, self._is_cosine)
+            self._searcher = self._create_searcher()
             self._mask_due_work, self._missing_fields = sys.maxsize, []
         self._check_cancelled()
         result = self.try_search(query, interval, sys.maxsize, True)
         if result is None:
             raise RuntimeError("a search without a limit exceeded its limit")
         return result
+
+    def search_next(self, queries: Iterable[Query], interval: Interval) -> list[FilteredHits]:
+        """Like `search`, for the first of `queries` and those after it that share its pass."""
+        shared: list[Query] = []
+        for query in queries:
+            is_plain = self._is_wide and not query.filter and not query.is_distinct
+            if not is_plain and not shared:
+                return [self.search(query, interval)]
+            hit_count = query.k + sum(earlier.k for earlier in shared)
+            if not is_plain or len(shared) == MAX_PASS_SEARCHES or (shared and hit_count > MAX_K):
+                break
+            self._check_query(query)
+            shared.append(query)
+        self._check_cancelled()
+        scope, searches = (self._unfiltered, self._is_cosine, self._rotation), []
+        for query in shared:
+            after = query.after or BEFORE_ALL_ROWS
+            search = WideSearch(*scope, query.vector, query.k, query.radius, interval, after)
+            searches.append(PendingSearch(search, self._segments, self._columns))
+        pairs = zip(run_searches(searches), searches, strict=True)
+        return [FilteredHits(encoded, pending.search.radius) for encoded, pending in pairs]
+
+    def _create_searcher(self) -> Searcher | WideSearcher:
+        if self._is_wide:
+            return WideSearcher(self._filtered, self._is_cosine, self._rotation)
+        return Searcher(self._filtered, self._is_cosine)
+
+    def _check_query(self, query: Query) -> None:
+        if len(query.vector) != self._vector_bytes or not 1 <= query.k <= MAX_K:
+            raise ValueError(
+                f"a query must have a vector of {self._vector_bytes} bytes and k in 1..{MAX_K}, "
+                f"got {len(query.vector)} bytes and k={query.k}"
+            )
 
     def _check_cancelled(self) -> None:
         if self.is_cancelled:
@@ -191,4 +226,4 @@ class TableView:
             elif missing := tuple(field for field in fields if field not in segment.field_indexes):
                 self._missing_fields.append((segment, missing))
                 self._mask_due_work += estimate_build_work(segment, missing) // 2
-        self._searcher = Searcher(self._filtered, self._is_cosine)
+        self._searcher = self._create_searcher()

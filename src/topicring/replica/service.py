@@ -61,6 +61,7 @@ from topicring.replica.reads.landmarks import LandmarkBuilder
 from topicring.replica.reads.publishers import PublisherCounter
 from topicring.replica.reads.scans import scan_table
 from topicring.replica.reads.search import attempt_search
+from topicring.replica.reads.wide_search import WideSearchService
 from topicring.replica.replica import Replica
 from topicring.replica.space import REPORT_LOW_SPACE, REPORT_SPARE_BYTES
 from topicring.replica.state.deletions import may_change_deletions
@@ -83,6 +84,9 @@ class ReplicaService:
         self._counters = context.counters
         self._landmark_builder = LandmarkBuilder(context)
         self._filtered_searches = FilteredSearchService(context)
+        self._wide_searches = (
+            WideSearchService(context.runtime) if context.manifest.is_wide else None
+        )
         self._publisher_counter = PublisherCounter(context.runtime)
         context.endpoint.register(SEARCH, self._handle_search)
         context.endpoint.register(SELECT, self._handle_filtered_search)
@@ -128,6 +132,8 @@ class ReplicaService:
         self._overload.admit_remote_read()
         self._counters.search_count += 1
         replica.search_meter.event_count += 1
+        if self._wide_searches is not None:
+            return self._wide_searches.search(replica, request)
         result = read_fresh(replica, request, attempt_search)
         if type(result) is SearchReply:
             return result

@@ -68,14 +68,16 @@ def upsert_rows(rng, manifest, tables, count):
         table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
 
 
-def draw_query(rng, reference):
+def draw_query(rng, reference, interval=None, is_plain=False):
     """Return a query, an interval, and the expected hits."""
-    vector = np.float32([rng.randint(1, 12) / 12 for _ in range(2)]).tobytes()
+    vector = np.float32(
+        [rng.randint(1, 12) / 12 for _ in range(reference.manifest.dimensions)]
+    ).tobytes()
     low, high = sorted(rng.sample(list(reference.rows), 2))
-    interval = rng.choice([KEY_SPACE, KEY_SPACE, Interval(low, high)])
-    hits, conditions = reference.search(vector, interval), draw_filter(rng)
+    interval = interval or rng.choice([KEY_SPACE, KEY_SPACE, Interval(low, high)])
+    hits, conditions = reference.search(vector, interval), {} if is_plain else draw_filter(rng)
     radius = rng.choice([math.inf, math.inf, rng.choice(hits)[0]])
-    is_distinct = rng.random() < 0.3
+    is_distinct = rng.random() < 0.3 and not is_plain
     after = rng.choice([None, None, rng.choice(hits)[:2]])
     expected = {}
     for hit in hits:
@@ -117,6 +119,36 @@ def test_random_options_during_writes(metric):
         for file in store.files:
             file.is_cached = True
     assert nonempty_count > 60
+
+
+@pytest.mark.parametrize("metric", ["l2", "cosine"])
+def test_random_options_on_wide_vectors(metric):
+    rng, manifest = (
+        random.Random(metric),
+        Manifest(exchange_id="test", dimensions=70, metric=metric),
+    )
+    table, reference = tables = DescriptorTable(manifest), ReferenceTable(manifest)
+    upsert_rows(rng, manifest, tables, 1200)
+    store, result_counts = RecordingStore(), set()
+    for _ in range(30):
+        cases = [draw_query(rng, reference, KEY_SPACE, index in (2, 3, 5)) for index in range(6)]
+        queries, expected = [case[0] for case in cases], [case[2] for case in cases]
+        assert table.try_search(queries[0], KEY_SPACE, 1 << 40) is None  # It would hold the loop.
+        view = table.freeze_view()
+        table.capture().persist(store)
+        store.files[-1].is_cached = False
+        deleted_keys = b"".join(sorted({hits[0][1] for hits in expected if hits}))
+        for other_table in tables:
+            other_table.delete(deleted_keys, None)
+        upsert_rows(rng, manifest, tables, 5)
+        results = []
+        while len(results) < len(queries):
+            results += (shared := view.search_next(queries[len(results) :], KEY_SPACE))
+            result_counts.add(len(shared))
+        assert list(map(decode_hits, results)) == expected
+        view.work += 1 << 40  # Masks are due.
+        assert [view.search(query, KEY_SPACE) for query in queries] == results
+    assert max(result_counts) > 1
 
 
 def build_indexes(table, conditions):

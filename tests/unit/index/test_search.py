@@ -12,6 +12,7 @@ from tests.support.reference_table import (
     choose_interval,
     compute_distances,
 )
+from tests.support.segment_files import search_table
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.search.layout import BLOCK_ROWS, BRANCH_ROWS
 from topicring.index.table import DescriptorTable
@@ -39,7 +40,7 @@ def check_searches(distribution, dimensions, metric, row_count):
         for radius in (math.inf, tenth, math.nextafter(tenth, 0), 0.0):
             expected = [hit for hit in ranking if hit[0] <= radius]
             for k in (1, 20, 1000):
-                assert table.search(vector, k, radius, interval) == expected[:k]
+                assert search_table(table, vector, k, radius, interval) == expected[:k]
 
 
 @pytest.mark.parametrize("distribution", DISTRIBUTIONS)

@@ -200,7 +200,6 @@ def test_structure_of_an_unknown_version_is_rebuilt():
     assert read_answers(DescriptorTable.open(MANIFEST, content)) == read_answers(table)
 
 
-@mock.patch("topicring.index.segment.MAX_HOT_DIMENSIONS", 32)
 def test_wide_vectors_are_cold_and_verified_one_by_one():
     manifest, store = Manifest(exchange_id="test", dimensions=40), RecordingStore()
     batch = build_sorted_batch(manifest, np.random.default_rng(0).random((200, 40)))

@@ -25,6 +25,7 @@ from tests.support.reference_table import (
 )
 from tests.support.segment_files import RecordingStore, search_table, use_small_segments
 from tests.support.tables import build_table
+from topicring.cluster.manifest import build_manifest
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.buffer import MAX_SEARCHED_ROWS
 from topicring.index.capture import EXPORT_BATCH_BYTES
@@ -40,6 +41,7 @@ from topicring.model.manifest import Manifest
 from topicring.model.query import Query
 
 MANIFEST = Manifest(exchange_id="test", dimensions=3)
+WIDE_MANIFEST = Manifest(exchange_id="test", dimensions=130)
 PUBLISHERS = ["al", "alice", "bob"]
 POLICIES = [BULK_POLICY, STEADY_POLICY, IDLE_POLICY]
 SOURCES = ["a", "ab", 'quote",\\', "ü" * 300, *(f"https://data.example/{n}" for n in range(30))]
@@ -48,10 +50,11 @@ SOURCES = ["a", "ab", 'quote",\\', "ü" * 300, *(f"https://data.example/{n}" for
 class TableModel:
     """Applies each random operation to a table and to the reference, and compares the results."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, manifest=MANIFEST):
+        self.manifest = manifest
         self.rng = np.random.default_rng(seed)
         self.generate_vectors = list(DISTRIBUTIONS.values())[seed % len(DISTRIBUTIONS)]
-        self.table, self.reference = DescriptorTable(MANIFEST), ReferenceTable(MANIFEST)
+        self.table, self.reference = DescriptorTable(self.manifest), ReferenceTable(self.manifest)
         self.written = self.generate_batch(1)  # Every row so far, deleted ones included.
         self.compaction_steps = iter(())
         self.capture = (self.table.capture(), [])
@@ -81,15 +84,15 @@ class TableModel:
 
     def generate_batch(self, count):
         sources = [self.choose_item(SOURCES) for _ in range(count)]
-        vectors = self.generate_vectors(self.rng, (count, MANIFEST.dimensions))
+        vectors = self.generate_vectors(self.rng, (count, self.manifest.dimensions))
         lengths = self.rng.choice(self.choose_item([[0], [0, 100, 400]]), count)
         metadata = [{"title": "t" * length} if length else None for length in lengths]
         publisher = self.choose_item(PUBLISHERS)
-        return build_sorted_batch(MANIFEST, vectors, sources, publisher, metadata)
+        return build_sorted_batch(self.manifest, vectors, sources, publisher, metadata)
 
     def insert_rows(self):
         batch = self.generate_batch(self.choose_item([0, 1, 1, 1, 7, 128, 200]))
-        self.written = DescriptorBatch.concatenate([self.written, batch], MANIFEST.dimensions)
+        self.written = DescriptorBatch.concatenate([self.written, batch], self.manifest.dimensions)
         self.table.upsert(batch)
         self.reference.upsert(batch)
 
@@ -115,15 +118,18 @@ class TableModel:
     def reopen_table(self):
         content = self.table.capture().persist(self.store)
         if self.rng.random() < 0.3:
-            self.table, self.compaction_steps = DescriptorTable.open(MANIFEST, content), iter(())
+            self.table, self.compaction_steps = (
+                DescriptorTable.open(self.manifest, content),
+                iter(()),
+            )
 
     def adopt_rows(self):
         """Replace some rows with those of the last capture, as files."""
         capture, interval = self.capture[0], self.choose_interval()
-        old_table = DescriptorTable.open(MANIFEST, capture.persist(self.store))
+        old_table = DescriptorTable.open(self.manifest, capture.persist(self.store))
         self.reference.rows.update((row[0], row) for row in self.capture[1] if row[0] in interval)
         content = old_table.capture(interval).cut(self.store).persist(self.store)
-        self.table.upsert_table(DescriptorTable.open(MANIFEST, content))
+        self.table.upsert_table(DescriptorTable.open(self.manifest, content))
 
     def evict_files(self):
         for file in self.store.files:
@@ -169,7 +175,9 @@ class TableModel:
         page = self.table.scan(interval, 50, "bob")
         digests = DescriptorBatch.from_digests(page.key_data, compute_payload_digests(page))
         assert self.table.select_page(interval, 50, "bob").read_digests() == digests
-        vectors = np.frombuffer(b"".join(row[1] for row in rows), np.float32).reshape(-1, 3)
+        vectors = np.frombuffer(b"".join(row[1] for row in rows), np.float32).reshape(
+            -1, self.manifest.dimensions
+        )
         outside_count = ((vectors < -1) | (vectors > 2)).any(axis=1).sum()
         assert self.table.count_outside_bounds(interval) == outside_count
         for rank in (0, len(rows) // 3, len(rows) - 1) if rows else ():
@@ -186,12 +194,12 @@ class TableModel:
         """Read the previous capture, which the mutations since then must not have changed."""
         capture, expected = self.capture
         for restored in (
-            DescriptorTable.from_batches(MANIFEST, capture.export_batches(), self.store),
-            DescriptorTable.open(MANIFEST, capture.persist(self.store)),
+            DescriptorTable.from_batches(self.manifest, capture.export_batches(), self.store),
+            DescriptorTable.open(self.manifest, capture.persist(self.store)),
         ):
             assert list_rows(restored.scan(KEY_SPACE, 10**6)) == expected
         self.capture = (self.table.capture(), self.reference.scan())
-        copy = DescriptorTable.from_batches(MANIFEST, self.capture[0].export_batches())
+        copy = DescriptorTable.from_batches(self.manifest, self.capture[0].export_batches())
         interval = self.choose_interval()
         assert copy.compute_checksum(interval) == self.table.compute_checksum(interval)
 
@@ -211,6 +219,17 @@ def create_table(*batches):
 def test_random_operations_match_the_reference(seed):
     with use_small_segments() if seed % 4 else contextlib.nullcontext():
         TableModel(seed).run_operations(400)
+
+
+@pytest.mark.parametrize("seed", [0, 2, 5])
+def test_random_operations_on_wide_vectors_match_the_reference(seed):
+    with use_small_segments():
+        TableModel(seed, build_wide_manifest() if seed else WIDE_MANIFEST).run_operations(300)
+
+
+def build_wide_manifest():
+    sample = np.random.default_rng(0).normal(size=(2000, WIDE_MANIFEST.dimensions))
+    return build_manifest({"dimensions": WIDE_MANIFEST.dimensions, "sample": sample})
 
 
 def test_deletions_during_a_threaded_compaction_are_kept():
@@ -400,9 +419,11 @@ def count_signatures():
 
 def check_warm_up():
     warm_up_kernels(Manifest(exchange_id="test"))
+    warm_up_kernels(WIDE_MANIFEST)
     expected = count_signatures()
     with use_small_segments():
         TableModel(0).run_operations(400)
+        TableModel(0, WIDE_MANIFEST).run_operations(200)
     table = build_table([{"n": row, "text": "x" * (row % 400)} for row in range(600)])
     table.capture().persist(RecordingStore())
     for conditions in ({"metadata.n": 7}, {"publisher": "b"}, {"source": "source"}):

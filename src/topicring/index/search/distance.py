@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from topicring.curve.jit import compile_kernel
 from topicring.model.vectors import Vectors
 
+_FOUND_DTYPE = np.dtype([("row", np.int64), ("distance", np.float64)], align=True)
 _REORDERING_MARGIN = 1 + 2.0**-40  # A sum of 1,024 squares is off by less than 2^-42.
 
 
@@ -94,3 +95,18 @@ def is_any_within(vector: bytes, vector_data: bytes, radius: float, is_cosine: b
         ):
             return True
     return False
+
+
+@compile_kernel()
+def find_rows_within(vector: bytes, vector_data: bytes, radius: float, is_cosine: bool) -> bytes:
+    """Return the int64 index and the float64 distance of each of `vector_data` within `radius`."""
+    query = np.empty(len(vector) // 4, np.float64)
+    decode_query(vector, query)
+    vectors = np.frombuffer(vector_data, np.float32).reshape(-1, len(query))
+    found, count = np.empty(len(vectors), _FOUND_DTYPE), 0
+    for row in range(len(vectors)):
+        if may_be_within(query, vectors, row, radius, is_cosine):
+            found[count].row = row
+            found[count].distance = compute_distance(query, vectors, row, is_cosine)
+            count += found[count].distance <= radius
+    return found[:count].tobytes()

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from topicring.curve.interval import KEY_BYTES, MAX_SHORT_DIMENSIONS, Interval
+from topicring.curve.interval import KEY_BYTES, Interval
 from topicring.curve.jit import bind_kernel
 from topicring.index.search import state, traversal
 from topicring.model.vectors import Vectors
@@ -28,6 +28,8 @@ class SearchSegment(NamedTuple):
     vectors: Vectors
     states: NDArray[np.uint8]  # Zero for a row to skip: deleted, or excluded by a filter.
     listed_rows: NDArray[np.int64] | None = None  # If given, only these distinct rows are read.
+    # Wide vectors are not in `vectors`. This blocks, and concatenates those of distinct rows.
+    read_vectors: Callable[[list[int]], bytes] | None = None
 
 
 class _Kernels(NamedTuple):
@@ -51,8 +53,6 @@ class Searcher:
 
     def append_segment(self, segment: SearchSegment) -> None:
         rows = segment.listed_rows
-        if rows is None and segment.vectors.shape[1] > MAX_SHORT_DIMENSIONS:
-            rows = np.arange(len(segment.keys))  # The bounds suit only short vectors.
         listing = (False, _NO_ROWS) if rows is None else (True, rows)
         _bind_kernels().append_segment(self._state, *segment[:4], *listing)
 

@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 from topicring.curve.jit import compile_kernel
 from topicring.index.keys import HASH_MULTIPLIER
 from topicring.index.search.layout import BLOCK_ROWS, BRANCH_ROWS, LEAF_ROWS
+from topicring.index.spans import to_int64
 from topicring.model.vectors import Vectors
 
 _VARIANCE_SAMPLE_ROWS = 128
@@ -78,7 +79,7 @@ def _split_outliers(vectors: Vectors, rows: NDArray[np.uint32], entries: NDArray
     if inlier_count == len(rows):
         return 0
     inlier_count -= inlier_count % BLOCK_ROWS
-    _partition_rows(rows, entries, inlier_count)
+    partition_rows(rows, entries, inlier_count)
     return inlier_count
 
 
@@ -120,14 +121,19 @@ def _split_rows(
     Identical vectors thus stay in key order across blocks, which lets a search prune ties.
     """
     for index in range(len(rows)):
-        bits = np.int64(np.float32(vectors[rows[index], axis]).view(np.int32))
-        ordered_bits = bits ^ ((bits >> 31) & 0x7FFFFFFF)
-        entries[index] = (ordered_bits << 32) | rows[index]
-    _partition_rows(rows, entries, low_count)
+        entries[index] = encode_entry(vectors[rows[index], axis], rows[index])
+    partition_rows(rows, entries, low_count)
+
+
+@compile_kernel(forceinline=True)
+def encode_entry(value: np.float32, row: int) -> int:
+    """Return an integer that sorts by `value`, and then by `row`."""
+    bits = int(np.float32(value).view(np.int32))
+    return (to_int64(bits ^ (bits >> 31) & 0x7FFFFFFF) << 32) | row
 
 
 @compile_kernel()
-def _partition_rows(rows: NDArray[np.uint32], entries: NDArray[np.int64], low_count: int) -> None:
+def partition_rows(rows: NDArray[np.uint32], entries: NDArray[np.int64], low_count: int) -> None:
     """Put the rows of the `low_count` lowest entries first. An entry is value << 32 | row."""
     _partition_entries(entries, low_count)
     for index in range(len(rows)):

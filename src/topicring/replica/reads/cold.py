@@ -18,6 +18,9 @@ from topicring.protocol.replica_messages import LeaseClaim, Redirect, ScanReply,
 from topicring.runtime.environment import Runtime
 from topicring.storage.errors import CorruptDataError, DiskFailedError
 
+# A refusal must precede the call's expiry, which would count against this peer and its range.
+TIMEOUT_SHARE = 0.75
+
 T = TypeVar("T")
 Reply = TypeVar("Reply", SearchReply, ScanReply)
 

@@ -28,7 +28,7 @@ from topicring.protocol.replica_messages import (
     SelectRequest,
 )
 from topicring.replica.context import ReplicaContext
-from topicring.replica.reads.cold import convert_disk_error
+from topicring.replica.reads.cold import TIMEOUT_SHARE, convert_disk_error
 from topicring.replica.reads.freshness import read_fresh
 from topicring.replica.reads.search import find_scope, may_change_hits
 from topicring.replica.replica import Replica
@@ -45,8 +45,6 @@ RESERVED_VIEW_COUNT = 4  # These count as free only for a client that holds none
 CLIENT_SHARE_FACTOR = 4
 # The coordinator asks again for the queries that do not fit.
 MAX_REPLY_BYTES = 4 << 20
-# A refusal must precede the call's expiry, which would count against this peer and its range.
-TIMEOUT_SHARE = 0.75
 LAG_POLL_INTERVAL = 0.05
 # With a live leader, waiting this long is cheaper than searching some queries twice.
 MAX_COMMIT_WAIT = 0.15
@@ -208,11 +206,14 @@ class FilteredSearchService:
         while len(hits) < len(request.queries) and byte_count < MAX_REPLY_BYTES:
             first = len(hits)
             if len(request.queries) == 1 or not await self._search_slice(request, deferred):
-                query = _restore_query(request, len(hits))
-                search = functools.partial(view.search, query, interval)
+                indices = range(len(hits), len(request.queries))
+                queries = (_restore_query(request, index) for index in indices)
+                search = functools.partial(view.search_next, queries, interval)
                 async with self._clients[request.client_id].worker_lock, self._worker_lock:
                     await self._wait_for_spare_cpu()
-                    deferred.add_hits(query, await self._runtime.run_at_low_priority(search))
+                    results = await self._runtime.run_at_low_priority(search)
+                for result in results:
+                    deferred.add_hits(_restore_query(request, len(hits)), result)
             byte_count += sum(map(len, hits[first:]))
 
     async def _search_slice(self, request: SelectRequest, deferred: DeferredFilteredSearch) -> bool:
