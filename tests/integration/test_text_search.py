@@ -182,6 +182,33 @@ def test_sync_on_another_machine_embeds_only_changed_texts(
     assert (report["embedded"], report["registered"], report["deleted"]) == (1, 1, 1)
 
 
+def test_sync_downloads_only_the_descriptors_of_changed_sources(
+    client, run_command, tmp_path, use_other_machine, monkeypatch
+):
+    def record_ids(self, ids, **options):
+        fetched_ids.extend(ids)
+        return get_many(self, ids, **options)
+
+    def run_sync(*rows):
+        fetched_ids.clear()
+        path = write_catalog(tmp_path / "catalog.csv", rows, ("source", "title", "note"))
+        report = run_command("sync", path, "--text-column", "title", "--metadata-column", "note")
+        return report["embedded"], report["registered"], report["deleted"], len(fetched_ids)
+
+    get_many, fetched_ids = Client.get_many, []
+    monkeypatch.setattr(Client, "get_many", record_ids)
+    monkeypatch.delattr(Client, "list_descriptors")
+    rows = [("urn:a", "Ice", "x"), ("urn:a", "Fish", "x"), ("urn:b", "Moths", "x")]
+    assert run_sync(*rows) == (3, 3, 0, 0)
+    use_other_machine()
+    assert run_sync(*rows) == (0, 0, 0, 0)
+    assert run_sync(*rows, rows[0]) == (0, 0, 0, 2)
+    assert run_sync(rows[0], ("urn:a", "Snow", "x"), rows[2]) == (1, 1, 1, 2)
+    with pytest.raises(AssertionError, match="rows 2 and 5 have the same source and vector"):
+        run_sync(rows[0], ("urn:a", "Snow", "x"), rows[2], ("urn:a", "Ice", "other"))
+    monkeypatch.undo()
+
+
 def test_formats_and_exports_give_the_same_text_digest(client, run_command, tmp_path):
     records = [
         {"source": "urn:a", "title": "Ice", "keywords": ["snow", "frost"]},

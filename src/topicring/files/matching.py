@@ -3,6 +3,9 @@
 The peers list an id and a digest for each descriptor. A row of the file that has both is unchanged.
 Only the other descriptors are downloaded, and only their sources and those of the other rows are
 compared. Each step reads one partition of its temporary arrays at a time.
+
+A row with a text has no id until it is embedded. Its payload includes the text's digest, so it is
+unchanged if a descriptor has its digest. Only the rows of the changed sources get a vector.
 """
 
 import itertools
@@ -26,6 +29,7 @@ from topicring.files.rows import (
     encode_rows,
 )
 from topicring.files.spilling import Entries, SpilledArray, count_partitions
+from topicring.files.text_vectors import TextVectors
 from topicring.model import api, error_texts
 from topicring.model.errors import InvalidRequestError, UnavailableError
 from topicring.model.keys import KEY_STRING
@@ -40,9 +44,9 @@ _LISTED_ENTRY = np.dtype(
         "offsets": [0, CURVE_BYTES, CURVE_BYTES, KEY_BYTES],
     }
 )
-# An unchanged row is both in the file and published.
+# An unchanged row is both in the file and published. Only a published one has a key.
 _SOURCE_ENTRY = np.dtype(
-    [*ROW_ENTRY.descr, ("is_in_file", "?"), ("is_published", "?"), ("is_in_missing_range", "?")]
+    [*ROW_ENTRY.descr, ("key", KEY_STRING), ("is_in_file", "?"), ("is_published", "?")]
 )
 
 
@@ -55,7 +59,9 @@ class SourceGroup(NamedTuple):
 
 
 class RowMatcher:
-    def __init__(self) -> None:
+    def __init__(self, text_vectors: TextVectors | None = None) -> None:
+        """With `text_vectors`, the appended rows have texts in place of vectors."""
+        self._text_vectors = text_vectors
         self.file = RowFile()
         self.last_location = -1
         # Of the published descriptors. Complete once `find_changed_sources` has ended.
@@ -93,75 +99,88 @@ class RowMatcher:
         """List `publisher`, or all if it is None. Call once, after the last `append_rows`."""
         listed = SpilledArray(self.file, _LISTED_ENTRY, "digest")
         has_digests = _list_digests(client, publisher, listed, on_progress)
-        changed_ids = self._match_rows(listed, coverage, on_progress)
-        if not has_digests:
-            descriptors = client.list_descriptors(publisher=publisher, durable=True)
-            self._add_descriptors(descriptors, coverage, "Listing", None, on_progress)
+        changed = self._match_rows(listed, on_progress)
+        if has_digests:
+            parts = (_fetch_descriptors(client, entries) for entries in changed.read_partitions())
+            descriptors: Iterable[api.Descriptor] = itertools.chain.from_iterable(parts)
         else:
-            descriptors = _fetch_descriptors(client, changed_ids)
-            self._add_descriptors(descriptors, coverage, "Fetching", len(changed_ids), on_progress)
-        partition_count = count_partitions(self._by_source)
-        for index, entries in enumerate(self._by_source.read_partitions(partition_count)):
-            on_progress("Comparing", index, partition_count)
-            yield self._select_changed_sources(entries)
+            descriptors = client.list_descriptors(publisher=publisher, durable=True)
+        fetched_count = 0
+        for entries in self._store_descriptors(descriptors):
+            self._by_source.append_entries(entries)
+            fetched_count += len(entries)
+            on_progress("Downloading", fetched_count, len(changed) if has_digests else None)
+        count = count_partitions(self._by_source)
+        for index, partition in enumerate(self._by_source.read_partitions(count)):
+            on_progress("Comparing", index, count)
+            entries = self._select_changed_sources(partition)
+            rows, published = entries[entries["is_in_file"]], entries[entries["is_published"]]
+            if self._text_vectors:
+                rows, published = self._add_vectors(
+                    client, self._text_vectors, rows, published, on_progress
+                )
+            split_sources = published["source"][coverage.find_missing_keys(published["key"])]
+            yield SourceGroup(self._build_table(rows), self._build_table(published), split_sources)
 
-    def _match_rows(
-        self, listed: SpilledArray, coverage: Coverage, on_progress: ProgressCallback
-    ) -> SpilledArray:
+    def _match_rows(self, listed: SpilledArray, on_progress: ProgressCallback) -> SpilledArray:
         """Return the listed descriptors that no row equals."""
-        changed_ids = SpilledArray(self.file, _LISTED_ENTRY, "digest")
+        changed = SpilledArray(self.file, _LISTED_ENTRY, "digest")
         count = count_partitions(self._rows, listed)
-        partitions = zip(
-            self._rows.read_partitions(count), listed.read_partitions(count), strict=True
-        )
-        for index, (rows, descriptors) in enumerate(partitions):
+        parts = zip(self._rows.read_partitions(count), listed.read_partitions(count), strict=True)
+        for index, (rows, descriptors) in enumerate(parts):
             on_progress("Matching", index, count)
             entries = _build_source_entries(rows, "is_in_file")
-            row_indices, matches = _find_equal_entries(rows, descriptors)
+            row_indices, matches = _find_equal_entries(rows, descriptors, not self._text_vectors)
             entries["is_published"][row_indices] = True
-            if coverage.has_missing_ranges:
-                is_missing = coverage.find_missing_keys(descriptors["key"][matches])
-                entries["is_in_missing_range"][row_indices] = is_missing
+            entries["key"][row_indices] = descriptors["key"][matches]
             self._by_source.append_entries(entries)
-            changed_ids.append_entries(np.delete(descriptors, matches))
-        return changed_ids
+            changed.append_entries(np.delete(descriptors, matches))
+        return changed
 
-    def _add_descriptors(
-        self,
-        descriptors: Iterable[api.Descriptor],
-        coverage: Coverage,
-        phase: str,
-        total_count: int | None,
-        on_progress: ProgressCallback,
-    ) -> None:
-        rows, row_count = map(convert_published_row, descriptors), 0
+    def _store_descriptors(self, descriptors: Iterable[api.Descriptor]) -> Iterator[Entries]:
+        rows = map(convert_published_row, descriptors)
         while batch := list(itertools.islice(rows, _BATCH_ROW_COUNT)):
             entries = _build_source_entries(
                 self.file.append_rows(encode_rows(batch)), "is_published"
             )
-            if coverage.has_missing_ranges:
-                key_data = bytes.fromhex("".join(row.id or "" for row in batch))
-                keys = np.frombuffer(key_data, KEY_STRING)
-                entries["is_in_missing_range"] = coverage.find_missing_keys(keys)
-            self._by_source.append_entries(entries)
-            row_count += len(batch)
-            on_progress(phase, row_count, total_count)
+            key_data = bytes.fromhex("".join(row.id or "" for row in batch))
+            entries["key"] = np.frombuffer(key_data, KEY_STRING)
+            yield entries
 
-    def _select_changed_sources(self, entries: Entries) -> SourceGroup:
+    def _select_changed_sources(self, entries: Entries) -> Entries:
         """Also count the published descriptors and sources of the partition `entries`."""
         published_sources = entries["source"][entries["is_published"]]
         self.published_count += len(published_sources)
         self.source_count += len(np.unique_counts(published_sources).counts)
         changed_sources = entries["source"][entries["is_in_file"] != entries["is_published"]]
         entries = entries[np.isin(entries["source"], changed_sources, kind="sort")]
-        entries = entries.take(entries["location"].argsort())
-        rows, published = (
-            RowTable(
-                self.file, entries[entries[flag]][list(ROW_ENTRY.names or ())].astype(ROW_ENTRY)
-            )
-            for flag in ("is_in_file", "is_published")
-        )
-        return SourceGroup(rows, published, entries["source"][entries["is_in_missing_range"]])
+        return entries.take(entries["location"].argsort())
+
+    def _add_vectors(
+        self,
+        client: Client,
+        text_vectors: TextVectors,
+        rows: Entries,
+        published: Entries,
+        on_progress: ProgressCallback,
+    ) -> tuple[Entries, Entries]:
+        """Return the entries of copies of `rows` and `published` that all have their vectors."""
+        descriptors = _fetch_descriptors(client, published[published["is_in_file"]])
+        parts = published[~published["is_in_file"]], *self._store_descriptors(descriptors)
+        published = np.concatenate(parts)
+        text_vectors.keep_vectors(self.file.read_rows(published["location"]))
+        copies = np.empty(len(rows), ROW_ENTRY)
+        for start in range(0, len(rows), _BATCH_ROW_COUNT):
+            on_progress("Embedding", start, len(rows))
+            span = slice(start, start + _BATCH_ROW_COUNT)
+            text_vectors.add_vectors(batch := list(self.file.read_rows(rows["location"][span])))
+            copies[span] = self.file.append_rows(encode_rows(batch))
+        for location in copies["location"][rows["location"] == self.last_location].tolist():
+            self.last_location = location
+        return copies, published
+
+    def _build_table(self, entries: Entries) -> RowTable:
+        return RowTable(self.file, entries[list(ROW_ENTRY.names or ())].astype(ROW_ENTRY))
 
 
 def _list_digests(
@@ -191,11 +210,9 @@ def _list_digests(
             return True
 
 
-def _fetch_descriptors(client: Client, listed: SpilledArray) -> Iterator[api.Descriptor]:
-    for entries in listed.read_partitions():
-        if len(entries):
-            ids = entries["key"].tobytes().hex(" ", KEY_BYTES).split()
-            yield from client.get_many(ids, durable=True)
+def _fetch_descriptors(client: Client, entries: Entries) -> Iterable[api.Descriptor]:
+    ids = entries["key"].tobytes().hex(" ", KEY_BYTES).split()
+    return client.get_many(ids, durable=True) if ids else ()
 
 
 def _build_source_entries(rows: Entries, flag: str) -> Entries:
@@ -206,20 +223,25 @@ def _build_source_entries(rows: Entries, flag: str) -> Entries:
     return entries
 
 
-def _find_equal_entries(rows: Entries, listed: Entries) -> tuple[Indices, Indices]:
-    """Return the indices of rows and of listed descriptors with one identity and digest, in pairs.
+def _find_equal_entries(
+    rows: Entries, listed: Entries, has_identities: bool
+) -> tuple[Indices, Indices]:
+    """Return the indices of rows and of listed descriptors that are equal, in pairs.
 
-    A descriptor is paired with one row at most. The first 8 bytes of the identities select the
-    pairs, so a collision leaves a row unpaired, which only causes its comparison.
+    Two entries are a pair only if no third has their hash. The others are compared in full.
     """
-    row_prefixes = np.ascontiguousarray(rows["identity"]).view(np.uint64)[::2]
-    prefixes = np.concatenate([row_prefixes, listed["prefix"]])
-    order = prefixes.argsort()
-    positions = np.flatnonzero(np.diff(prefixes[order]) == 0)
-    first, second = np.sort([order[positions], order[positions + 1]], axis=0)
-    is_pair = (first < len(rows)) & (second >= len(rows))
-    matches, positions = np.unique(second[is_pair] - len(rows), return_index=True)
-    row_indices = first[is_pair][positions]
-    is_equal = rows["identity"][row_indices] == listed["identity"][matches]
-    is_equal &= rows["digest"][row_indices] == listed["digest"][matches]
+    hashes = np.concatenate([rows["digest"], listed["digest"]])
+    if has_identities:
+        row_prefixes = np.ascontiguousarray(rows["identity"]).view(np.uint64)[::2]
+        hashes ^= np.concatenate([row_prefixes, listed["prefix"]])
+    order = hashes.argsort()
+    is_repeat = np.concatenate([[False], np.diff(hashes[order]) == 0, [False]])
+    positions = np.flatnonzero(~is_repeat[:-2] & is_repeat[1:-1] & ~is_repeat[2:])
+    first, second = order[positions], order[positions + 1]
+    row_indices, matches = np.minimum(first, second), np.maximum(first, second) - len(rows)
+    is_pair = (row_indices < len(rows)) & (matches >= 0)
+    row_indices, matches = row_indices[is_pair], matches[is_pair]
+    if not has_identities:
+        return row_indices, matches
+    is_equal = rows["identity"][row_indices] == listed["identity"][matches]  # So are the digests.
     return row_indices[is_equal], matches[is_equal]

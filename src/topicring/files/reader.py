@@ -45,8 +45,6 @@ class _ParsedRow(msgspec.Struct, gc=False):
     row: Row  # Without its vector.
     layout: Layout
     coordinates: list[float]  # Unchecked. Empty if the row has a text.
-    text: str
-    text_digest: str
 
 
 class DescriptorReader:
@@ -65,6 +63,7 @@ class DescriptorReader:
         text_vectors: TextVectors | None = None,
     ) -> None:
         self.text_vectors = text_vectors
+        self.defers_embedding = False  # If set, a row with a text lacks its vector.
         self._encoder_digest = compute_encoder_digest(exchange.encoder) if exchange.encoder else b""
         self.exchange_id = exchange.exchange_id
         self.row_count = 0
@@ -88,7 +87,7 @@ class DescriptorReader:
 
     def __getstate__(self) -> dict[str, object]:
         """Return all that `read_block` depends on, without the counts to which it adds."""
-        return vars(self) | {"row_count": 0, "truncated_row_count": 0}
+        return vars(self) | {"row_count": 0, "truncated_row_count": 0, "text_vectors": None}
 
     @property
     def ignored_columns(self) -> list[str]:
@@ -124,20 +123,20 @@ class DescriptorReader:
 
     def read_texts(self) -> Iterator[str]:
         """Like `read_batches`, but yield only each row's text."""
-        return (item.text for batch in self._parse_file() for item in batch)
+        return (item.row.text for batch in self._parse_file() for item in batch)
 
     def _validate_batches(
         self, batches: Iterable[list[_ParsedRow]], on_progress: ProgressCallback | None
     ) -> Iterator[list[Row]]:
-        phase = "Embedding" if self.text_vectors else "Validating"
+        phase = "Embedding" if self.text_vectors and not self.defers_embedding else "Validating"
         for batch in batches:
-            if not self.text_vectors:
+            rows = [item.row for item in batch]
+            if not self._options.text_columns:
                 matrix = _stack_vectors([item.coordinates for item in batch], self._dimensions)
-                rows = self._canonicalize_batch(batch, matrix)
-            elif not self._errors:
-                items = [(item.row, item.text, item.text_digest) for item in batch]
-                vectors = self.text_vectors.find_vectors(items, on_progress or ignore_progress)
-                rows = self._canonicalize_batch(batch, vectors)
+                self._canonicalize_batch(batch, matrix)
+            elif self.text_vectors and not (self._errors or self.defers_embedding):
+                self.text_vectors.fetch_published_vectors(rows, on_progress or ignore_progress)
+                self.text_vectors.add_vectors(rows)
             if on_progress:
                 on_progress(phase, *self.records.get_progress())
             if not self._errors:
@@ -211,8 +210,10 @@ class DescriptorReader:
                     vector = parser.parse_vector(row_number, layout, cells)
                 if not self._options.is_sample:
                     metadata = parser.parse_metadata(row_number, layout, cells, digest)
-                row = Row(row_number, exported_id, publisher, source, b"", metadata)
-                yield _ParsedRow(row, layout, vector, text, digest)
+                row = Row(
+                    row_number, exported_id, publisher, source, b"", metadata, b"", text, digest
+                )
+                yield _ParsedRow(row, layout, vector)
             except CellError as error:
                 self._add_error(row_number, f"row {row_number}, {error}")
 
@@ -233,20 +234,17 @@ class DescriptorReader:
         for name in self._missing_columns.keys() - layout.missing_columns:
             del self._missing_columns[name]
 
-    def _canonicalize_batch(self, batch: list[_ParsedRow], matrix: object) -> list[Row]:
-        rows = [item.row for item in batch]
+    def _canonicalize_batch(self, batch: list[_ParsedRow], matrix: object) -> None:
         try:
             vectors = canonicalize_vectors(matrix, self._dimensions, self._metric)
         except InvalidRequestError:
             for item in batch:
-                if item.layout.vector:
-                    self._check_vector(item.row.number, item.layout, item.coordinates)
+                self._check_vector(item.row.number, item.layout, item.coordinates)
             if not self._errors:
                 raise
-            return []
-        for row, packed_vector in zip(rows, pack_vectors(vectors), strict=True):
-            row.vector = packed_vector
-        return rows
+            return
+        for item, packed_vector in zip(batch, pack_vectors(vectors), strict=True):
+            item.row.vector = packed_vector
 
     def _check_vector(self, row_number: int, layout: Layout, vector: list[float]) -> None:
         try:

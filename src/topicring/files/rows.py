@@ -31,7 +31,7 @@ ROW_ENTRY = np.dtype(
         ("location", "u8"),
     ]
 )
-_LENGTH_BITS = 20
+_LENGTH_BITS = 24
 _CHUNK_ROW_COUNT = 10_000
 
 
@@ -43,6 +43,8 @@ class Row(msgspec.Struct, array_like=True, gc=False):
     vector: bytes  # Canonical float32.
     metadata: bytes  # JSON.
     identity: bytes = b""  # As in ROW_ENTRY, if it has been computed.
+    text: str = ""  # Of the text columns, until the row has its vector.
+    text_digest: str = ""
 
 
 _ENCODER = msgspec.msgpack.Encoder()
@@ -81,6 +83,8 @@ def encode_rows(rows: Sequence[Row]) -> EncodedRows:
     if not all(identities):
         identities = compute_identities(rows, [row.publisher for row in rows])
     lengths = np.fromiter(map(len, encoded_rows), np.uint64, len(rows))
+    for index in np.flatnonzero(lengths >> np.uint64(_LENGTH_BITS)).tolist():
+        raise InvalidFileError(f"row {rows[index].number} has over 16 MiB of text; shorten it")
     entries = np.empty(len(rows), ROW_ENTRY)
     entries["identity"] = np.frombuffer(b"".join(identities), "S16")
     entries["source"] = [

@@ -225,8 +225,8 @@ def plan_sync(
     on_progress: ProgressCallback = ignore_progress,
 ) -> Iterator[SyncPlan]:
     """Validate the whole file and compare it with the publisher's descriptors. Write nothing."""
-    publishers = reader.publishers
-    with contextlib.closing(RowMatcher()) as matcher:
+    publishers, reader.defers_embedding = reader.publishers, True
+    with contextlib.closing(RowMatcher(reader.text_vectors)) as matcher:
         for batch in read_encoded_rows(reader, on_progress):
             if publishers.is_restore:
                 raise InvalidFileError(

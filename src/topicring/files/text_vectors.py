@@ -1,25 +1,22 @@
 """The vectors of a file's texts: the published one while a text is unchanged, or else a new one."""
 
 import sqlite3
-import struct
 from collections.abc import Iterable, Sequence
 
-import numpy as np
+import msgspec
 
 from topicring.client.sync_client import Client
 from topicring.encoder.encoder import load_encoder
 from topicring.files.formats import ProgressCallback
-from topicring.files.rows import Row, pack_vectors
+from topicring.files.rows import Row, convert_published_row, pack_vectors
 from topicring.model import api
 from topicring.model.encoder import TEXT_DIGEST_FIELD, EncoderSpec
 from topicring.model.errors import TopicringError
-from topicring.model.vectors import Vectors
+from topicring.model.vectors import canonicalize_vectors
 
 # A file of at most this many rows looks up each source, and does not list its whole publisher.
 _MAX_LOOKUP_COUNT = 20
 _PROGRESS_ROW_COUNT = 1_000
-
-RowText = tuple[Row, str, str]  # With its text, and that text's digest.
 
 
 class TextVectors:
@@ -35,29 +32,26 @@ class TextVectors:
     def close(self) -> None:
         self._database.close()
 
-    def find_vectors(self, items: Sequence[RowText], on_progress: ProgressCallback) -> Vectors:
-        """Return a vector for each item. Load the model only if a text is new."""
-        keys = [_format_key(row.publisher, row.source, digest) for row, _, digest in items]
-        try:
-            self._fetch_published([row for row, _, _ in items], on_progress)
-            new_texts = {
-                key: text
-                for key, (_, text, _) in zip(keys, items, strict=True)
-                if not self._read_vector(key)
-            }
-            if new_texts:
-                vectors = load_encoder(self._spec).embed_texts(list(new_texts.values()))
-                self._save_vectors(zip(new_texts, pack_vectors(vectors), strict=True))
-                self.embedded_count += len(new_texts)
-            data = b"".join(map(self._read_vector, keys))
-        except sqlite3.OperationalError as error:
-            raise TopicringError(
-                f"cannot store the vectors in a temporary file: {error}; nothing was written. "
-                "Set TMPDIR to another directory"
-            ) from error
-        return np.frombuffer(data, np.float32).reshape(len(items), -1)
+    def add_vectors(self, rows: Sequence[Row]) -> None:
+        """Replace each row's text with its vector. Load the model only if a text is new."""
+        keys = [_format_key(row.publisher, row.source, row.text_digest) for row in rows]
+        pairs = zip(keys, rows, strict=True)
+        if new_texts := {key: row.text for key, row in pairs if not self._read_vector(key)}:
+            vectors = load_encoder(self._spec).embed_texts(list(new_texts.values()))
+            vectors = canonicalize_vectors(vectors, vectors.shape[1], "cosine")
+            self._save_vectors(zip(new_texts, pack_vectors(vectors), strict=True))
+            self.embedded_count += len(new_texts)
+        for key, row in zip(keys, rows, strict=True):
+            row.vector, row.text, row.identity = self._read_vector(key), "", b""
 
-    def _fetch_published(self, rows: list[Row], on_progress: ProgressCallback) -> None:
+    def keep_vectors(self, published_rows: Iterable[Row]) -> None:
+        """Have `add_vectors` reuse the vectors of these descriptors for their texts."""
+        for row in published_rows:
+            if digest := msgspec.json.decode(row.metadata).get(TEXT_DIGEST_FIELD):
+                self._save_vectors([(_format_key(row.publisher, row.source, digest), row.vector)])
+
+    def fetch_published_vectors(self, rows: list[Row], on_progress: ProgressCallback) -> None:
+        """Call `keep_vectors` for at least the descriptors of the sources of `rows`."""
         unlisted = [row for row in rows if row.publisher not in self._listed_publishers]
         if len(rows) <= _MAX_LOOKUP_COUNT:
             for row in unlisted:
@@ -74,14 +68,18 @@ class TextVectors:
         self, descriptors: Iterable[api.Descriptor], on_progress: ProgressCallback
     ) -> None:
         for count, item in enumerate(descriptors, 1):
-            if digest := item.metadata.get(TEXT_DIGEST_FIELD):
-                vector = struct.pack(f"{len(item.vector)}f", *item.vector)
-                self._save_vectors([(_format_key(item.publisher, item.source, digest), vector)])
+            self.keep_vectors([convert_published_row(item)])
             if count % _PROGRESS_ROW_COUNT == 0:
                 on_progress("Listing", count, None)
 
     def _save_vectors(self, pairs: Iterable[tuple[str, bytes]]) -> None:
-        self._database.executemany("INSERT OR IGNORE INTO vectors VALUES (?, ?)", pairs)
+        try:
+            self._database.executemany("INSERT OR IGNORE INTO vectors VALUES (?, ?)", pairs)
+        except sqlite3.OperationalError as error:
+            raise TopicringError(
+                f"cannot store the vectors in a temporary file: {error}; nothing was written. "
+                "Set TMPDIR to another directory"
+            ) from error
 
     def _read_vector(self, key: str) -> bytes:
         found = self._database.execute("SELECT vector FROM vectors WHERE key = ?", [key]).fetchone()
