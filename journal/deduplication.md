@@ -28,3 +28,5 @@ handoffs spread the floor to other ranges. A unit test with a skew of one day re
 history now keeps up to 16 evicted time spans, so the time between the last correct id and the first
 skewed one stays writable. Checking ids against the median clock of the voters would keep such ids
 out altogether; it needs wall times in the replication protocol, and was only reasoned about.
+
+The limits of this design later capped a range's write rate: see [record-runs.md](record-runs.md).
