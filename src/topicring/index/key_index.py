@@ -10,49 +10,58 @@ from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import bind_on_first_call, compile_kernel
 
 ENTRY_BYTES = 16  # Three words of the hash, and a link to the previous entry of the bucket.
-_BUCKET_COUNT = 16_384
+_BUCKET_COUNT = 8_192
 _KEY_WORDS = KEY_BYTES // 8
 # As for a dict, the seed differs between processes, so no list of keys collides everywhere.
 _SEED = hash(__name__) & 0x7FFF_FFFF
 
+KeyHashes = NDArray[np.uint32]  # For each key, its three words and one that selects its bucket.
+
 
 class KeyIndex:
     def __init__(self) -> None:
-        # A link is the position of an entry plus 1, or 0 at the end of a chain.
+        # A link is the position of an entry plus 1, or 0 at the end of a chain. A bucket has the
+        # link to its last entry and a Bloom filter, which saves most lookups their cache misses.
         self._buckets = bytearray()
         self._entries = bytearray()
 
     def __len__(self) -> int:
         return len(self._entries) // ENTRY_BYTES
 
-    def append_keys(self, key_data: bytes) -> None:
-        self._buckets = self._buckets or bytearray(4 * _BUCKET_COUNT)
-        self._entries = self._entries + bytes(len(key_data) // KEY_BYTES * ENTRY_BYTES)
-        _link_last_entries(self._buckets, self._entries, key_data, _SEED)
+    def append_keys(self, hashes: KeyHashes) -> None:
+        self._buckets = self._buckets or bytearray(8 * _BUCKET_COUNT)
+        first_position, self._entries = len(self), self._entries + hashes.data
+        _link_entries(self._buckets, self._entries, first_position)
 
-    def find_keys(self, key_data: bytes) -> NDArray[np.int64]:
-        """Return a row for each match: the key's position in `key_data`, and that in this index."""
+    def find_keys(self, hashes: KeyHashes) -> NDArray[np.int64]:
+        """Return a row for each match: the key's position in `hashes`, and that in this index."""
         if not self._entries:
             return np.empty((0, 2), np.int64)
-        return _find_entries(self._buckets, self._entries, key_data, _SEED)
+        return _find_entries(self._buckets, self._entries, hashes)
+
+
+def hash_keys(key_data: bytes) -> KeyHashes:
+    return _hash_keys(key_data, _SEED)
 
 
 def warm_up_key_index() -> None:
-    index = KeyIndex()
-    index.append_keys(bytes(KEY_BYTES))
-    index.find_keys(bytes(KEY_BYTES))
+    index, hashes = KeyIndex(), hash_keys(bytes(KEY_BYTES))
+    index.append_keys(hashes)
+    index.find_keys(hashes)
 
 
+@bind_on_first_call
 @compile_kernel()
-def _hash_key(words: NDArray[np.uint64], key_index: int, seed: int) -> tuple[int, int, int, int]:
-    """Return the key's bucket, and the three words of its entry."""
-    first, second = np.uint64(seed), ~np.uint64(seed)
-    for word in words[key_index * _KEY_WORDS : (key_index + 1) * _KEY_WORDS]:
-        first = _mix_bits(first ^ word)
-        second = _mix_bits(second + word)
-    shift = np.uint64(32)
-    bucket = second >> shift & np.uint64(_BUCKET_COUNT - 1)
-    return bucket, np.uint32(first), np.uint32(first >> shift), np.uint32(second)  # type: ignore[return-value]
+def _hash_keys(key_data: bytes, seed: int) -> KeyHashes:
+    words = np.frombuffer(key_data, np.uint64)
+    hashes = np.empty(len(words) // _KEY_WORDS * 2, np.uint64)
+    for index in range(len(hashes) // 2):
+        first, second = np.uint64(seed), ~np.uint64(seed)
+        for word in words[index * _KEY_WORDS : (index + 1) * _KEY_WORDS]:
+            first = _mix_bits(first ^ word)
+            second = _mix_bits(second + word)
+        hashes[2 * index], hashes[2 * index + 1] = first, second
+    return hashes.view(np.uint32)
 
 
 @compile_kernel()
@@ -63,34 +72,37 @@ def _mix_bits(value: np.uint64) -> np.uint64:
     return value ^ value >> np.uint64(31)
 
 
+@compile_kernel()
+def _select_bucket(word: np.int64) -> tuple[np.int64, np.int64]:
+    """Return the offset of a bucket, and the two bits of its filter."""
+    return 2 * ((word >> 10) % _BUCKET_COUNT), 1 << (word & 31) | 1 << (word >> 5 & 31)
+
+
 @bind_on_first_call
 @compile_kernel()
-def _link_last_entries(
-    bucket_data: bytearray, entry_data: bytearray, key_data: bytes, seed: int
-) -> None:
-    buckets, words = np.frombuffer(bucket_data, np.uint32), np.frombuffer(key_data, np.uint64)
-    entries, key_count = np.frombuffer(entry_data, np.uint32), len(words) // _KEY_WORDS
-    for key_index in range(key_count):
-        position = len(entries) // 4 - key_count + key_index
-        entry = entries[4 * position :]
-        bucket, entry[0], entry[1], entry[2] = _hash_key(words, key_index, seed)
-        entry[3], buckets[bucket] = buckets[bucket], position + 1
+def _link_entries(bucket_data: bytearray, entry_data: bytearray, first_position: int) -> None:
+    buckets, entries = np.frombuffer(bucket_data, np.uint32), np.frombuffer(entry_data, np.uint32)
+    for position in range(first_position, len(entries) // 4):
+        bucket, bits = _select_bucket(np.int64(entries[4 * position + 3]))
+        entries[4 * position + 3], buckets[bucket] = buckets[bucket], position + 1
+        buckets[bucket + 1] |= bits
 
 
 @bind_on_first_call
 @compile_kernel()
 def _find_entries(
-    bucket_data: bytearray, entry_data: bytearray, key_data: bytes, seed: int
+    bucket_data: bytearray, entry_data: bytearray, hashes: KeyHashes
 ) -> NDArray[np.int64]:
-    buckets, words = np.frombuffer(bucket_data, np.uint32), np.frombuffer(key_data, np.uint64)
-    entries, matches = np.frombuffer(entry_data, np.uint32), []
-    for key_index in range(len(words) // _KEY_WORDS):
-        bucket, first, second, third = _hash_key(words, key_index, seed)
-        link = np.int64(buckets[bucket])
+    buckets, entries = np.frombuffer(bucket_data, np.uint32), np.frombuffer(entry_data, np.uint32)
+    matches = []
+    for index in range(len(hashes) // 4):
+        words = hashes[4 * index], hashes[4 * index + 1], hashes[4 * index + 2]
+        bucket, bits = _select_bucket(np.int64(hashes[4 * index + 3]))
+        link = np.int64(buckets[bucket] if buckets[bucket + 1] & bits == bits else 0)
         while link:
             start = 4 * (link - 1)
-            if (entries[start], entries[start + 1], entries[start + 2]) == (first, second, third):
-                matches.append(np.int64(key_index))
+            if (entries[start], entries[start + 1], entries[start + 2]) == words:
+                matches.append(np.int64(index))
                 matches.append(link - 1)
             link = np.int64(entries[start + 3])
     return np.array(matches, np.int64).reshape(len(matches) // 2, 2)

@@ -20,6 +20,7 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
+from topicring.index.key_index import hash_keys
 from topicring.model.request_id import ISSUE_TIME_BYTES, get_issue_time_ms
 from topicring.protocol.commands import Write
 from topicring.protocol.replica_messages import RowOutcome
@@ -68,7 +69,7 @@ class RequestHistory:
         # Of the entries whose rows `find_records` no longer has. It differs between replicas.
         self.dropped_change_index = 0
         self._runs: list[RecordRun] = []  # None is empty, and only the last may be open.
-        self._oldest_key = self._newest_key = b""
+        self._oldest_key = self._newest_key = self._newest_sealed_key = b""
         self._usage: dict[bytes, tuple[int, int]] = {}  # Each scope's request and row count.
 
     @classmethod
@@ -84,6 +85,7 @@ class RequestHistory:
                     history._add_part(run, request_key, parts.rows.slice(*span))
             if is_sealed:
                 run.seal(block)
+                history._newest_sealed_key = history._newest_key
         return history
 
     def capture(self, request_keys: Collection[bytes] | None = None) -> HistoryCapture:
@@ -207,10 +209,11 @@ class RequestHistory:
         self, keys: bytes, after_time_ms: float, after_index: float = math.inf
     ) -> Iterator[KeyRecords]:
         """Yield at least the records of `keys` with a later issue time or `change_index`."""
+        hashes = hash_keys(keys)
         for run in self._runs:
             is_later = get_issue_time_ms(run.newest_key) > after_time_ms
             if (is_later or run.last_change_index > after_index) and (
-                records := run.find_records(keys)
+                records := run.find_records(hashes)
             ):
                 yield records
 
@@ -220,11 +223,16 @@ class RequestHistory:
         for run in self._runs:
             run.clear_change_indices()
 
-    def record_outcomes(self, write: Write, outcomes: bytes, log_index: int) -> None:
-        """Record a write of keys that its request has no record of, and evict as it permits."""
+    def record_outcomes(
+        self, write: Write, outcomes: bytes, log_index: int, is_new_request: bool = False
+    ) -> None:
+        """Record a write of keys that its request has no record of, and evict as it permits.
+
+        `is_new_request` saves a lookup, if `find_outcomes` has returned None.
+        """
         rows = RecordRows(write.keys, outcomes, write.get_digests())
         change_index = log_index if write.changes_keys else 0
-        self._add_part(self._get_open_run(), write.request_key, rows, change_index)
+        self._add_part(self._get_open_run(), write.request_key, rows, change_index, is_new_request)
         last_issue_time_ms, is_strict = write.last_issue_time_ms, True
         if last_issue_time_ms is None:  # A command of protocol version 4.
             last_issue_time_ms = get_issue_time_ms(write.request_key) - RETENTION_MS
@@ -259,8 +267,9 @@ class RequestHistory:
         """Return the parts whose request key starts with `prefix`."""
         if prefix > self._newest_key:
             return []
-        end = prefix + b"\xff"
-        runs = [run for run in self._runs if prefix <= run.newest_key and run.oldest_key < end]
+        runs, end = self._runs[-1:], prefix + b"\xff"
+        if prefix <= self._newest_sealed_key:
+            runs = [run for run in self._runs if prefix <= run.newest_key and run.oldest_key < end]
         return [(run, part) for run in runs for part in run.find_parts(prefix)]
 
     def _find_own_parts(self, request_key: bytes) -> list[_Part]:
@@ -274,13 +283,19 @@ class RequestHistory:
             if not run.is_full:
                 return run
             run.seal()
+            self._newest_sealed_key = self._newest_key
         self._runs.append(run := RecordRun())
         return run
 
     def _add_part(
-        self, run: RecordRun, request_key: bytes, rows: RecordRows, change_index: int = 0
+        self,
+        run: RecordRun,
+        request_key: bytes,
+        rows: RecordRows,
+        change_index: int = 0,
+        is_new_request: bool = False,
     ) -> None:
-        is_new_request = not self._find_own_parts(request_key)
+        is_new_request = is_new_request or not self._find_own_parts(request_key)
         run.add_part(request_key, rows, change_index)
         self._oldest_key = min(self._oldest_key or request_key, request_key)
         self._newest_key = max(self._newest_key, request_key)
@@ -338,6 +353,7 @@ class RequestHistory:
 
 
 def _find_part_records(parts: list[_Part], keys: bytes) -> Iterator[KeyRecords]:
+    hashes = hash_keys(keys)
     for run in dict.fromkeys(run for run, _ in parts):
-        if records := run.find_records(keys, [part for other, part in parts if other is run]):
+        if records := run.find_records(hashes, [part for other, part in parts if other is run]):
             yield records

@@ -53,10 +53,12 @@ class RangeState:
             return WriteRejection.NOT_WRITABLE
         if self.history.is_expired(write.request_key):
             return WriteRejection.EXPIRED
-        if write.last_issue_time_ms is not None and self.overflows_record(write):
+        outcomes = self.history.find_outcomes(write)
+        may_overflow = outcomes is not None or write.row_count > MAX_RECORD_ROWS
+        if may_overflow and write.last_issue_time_ms is not None and self.overflows_record(write):
             return WriteRejection.RECORD_FULL
-        if (outcomes := self.history.find_outcomes(write)) is None:
-            return self._execute_write(write, index)
+        if outcomes is None:
+            return self._execute_write(write, index, is_new_request=True)
         if len(new := np.flatnonzero(outcomes == NOT_APPLIED)):
             remainder = write if len(new) == write.row_count else write.take(new)
             outcomes[new] = np.frombuffer(self._execute_write(remainder, index), np.uint8)
@@ -71,13 +73,13 @@ class RangeState:
         free_count = max(MAX_RECORD_ROWS - self.history.count_record_rows(write.request_key), 0)
         return write.row_count > free_count and int(self.find_new_rows(write).sum()) > free_count
 
-    def _execute_write(self, write: Write, index: int) -> bytes:
+    def _execute_write(self, write: Write, index: int, is_new_request: bool = False) -> bytes:
         if write.rows is None:
             outcomes = self.table.delete(write.keys, write.publisher)
         else:
             self.table.upsert(write.rows)
             outcomes = bytes(write.row_count)
-        self.history.record_outcomes(write, outcomes, index)
+        self.history.record_outcomes(write, outcomes, index, is_new_request)
         return outcomes
 
 

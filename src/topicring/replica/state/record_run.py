@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from topicring.curve.interval import KEY_BYTES
-from topicring.index.key_index import ENTRY_BYTES, KeyIndex
+from topicring.index.key_index import ENTRY_BYTES, KeyHashes, KeyIndex, hash_keys
 from topicring.model.request_id import REQUEST_ID_BYTES, get_issue_time_ms
 from topicring.protocol.request_records import (
     DIGEST_BYTES,
@@ -167,7 +167,7 @@ class RecordRun:
             yield order[position]
             position += 1
 
-    def find_records(self, keys: bytes, parts: list[int] | None = None) -> KeyRecords | None:
+    def find_records(self, keys: KeyHashes, parts: list[int] | None = None) -> KeyRecords | None:
         """Return the rows that have one of `keys`, in `parts` or in all. None if there is none."""
         self._update_index()
         if not len(matches := self._index.find_keys(keys)):
@@ -188,7 +188,7 @@ class RecordRun:
 
     def _update_index(self) -> None:
         if len(self._index) < len(self._outcomes):
-            self._index.append_keys(bytes(self._keys[len(self._index) * KEY_BYTES :]))
+            self._index.append_keys(hash_keys(bytes(self._keys[len(self._index) * KEY_BYTES :])))
 
 
 def hash_scope(scope: bytes) -> int:

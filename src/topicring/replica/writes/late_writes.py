@@ -21,6 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES
+from topicring.index.key_index import hash_keys
 from topicring.model.descriptor import read_publisher
 from topicring.model.errors import RequestExpiredError
 from topicring.model.keys import KEY_STRING
@@ -149,7 +150,8 @@ def _find_records(
             outcomes = bytes([_ASSUMED_OUTCOMES.get(other.kind, RowOutcome.FORBIDDEN)])
             rows = RecordRows(other.keys, outcomes * other.row_count, other.get_digests())
             runs[-1].add_part(other.request_key, rows, index if other.changes_keys else 0)
-    yield from filter(None, (run.find_records(write.keys) for run in runs))
+    hashes = hash_keys(write.keys)
+    yield from filter(None, (run.find_records(hashes) for run in runs))
 
 
 def _find_opposing_records(write: Write, records: KeyRecords) -> Mask:
