@@ -134,6 +134,25 @@ def test_ring_with_a_peer_of_protocol_5_gives_no_positions(monkeypatch):
         assert (check.positions, check.publishers) == (None, None)
 
 
+def test_check_waits_for_the_records_of_a_ring_that_was_just_upgraded(monkeypatch):
+    harness = RecoveryHarness(0, monkeypatch)
+    harness.exchange.older_names.add("p1")
+
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        node = min(nodes, key=lambda node: node.info.version)
+        node.version = PROTOCOL_VERSION_6
+        node.kill()
+        node.start()
+        await harness.exchange.wait_until(
+            lambda: node.peer and node.peer.gossip.range_map.routes, 0.001
+        )
+        assert node.peer.gossip.range_map.routes[0].record.protocol_version < PROTOCOL_VERSION_6
+        check = node.peer.coordinator.check_deletions(None, [], False, 20.0)
+        assert (await node.process.run(check)).positions
+
+
 def run_listings_under_faults(seed):
     async def run_phases(exchange):
         await start_ring(exchange)

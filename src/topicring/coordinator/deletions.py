@@ -12,6 +12,7 @@ then answered. A merge fails that test, because its source no longer exists; a s
 pass it. After a recovery, the group does not know the deletions of its predecessor.
 """
 
+import asyncio
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -29,6 +30,10 @@ from topicring.protocol.replica_messages import (
     DeletionCheckRequest,
     LogPosition,
 )
+
+# A group publishes the new version of a restarted member within about 3 s.
+UPGRADE_RECORD_TIMEOUT = 10.0
+_UPGRADE_POLL_INTERVAL = 0.1
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,15 +54,15 @@ async def check_deletions(
 
     A range within `skipped` is not asked: the caller has already found it unreachable.
     """
-    records = (route.record for route in context.range_map.routes)
-    if any(record.protocol_version < PROTOCOL_VERSION_6 for record in records):
+    deadline = context.runtime.get_time() + timeout
+    if not await _wait_for_upgraded_records(context, min(timeout / 2, UPGRADE_RECORD_TIMEOUT)):
         return DeletionCheck(None, None)
     plan = DeletionCheckPlan(context, since)
     skipped_keys = IntervalSet(skipped)
     for interval in context.get_partition().intervals:  # So a request cannot multiply the calls.
         if not skipped_keys.find_gaps(interval):
             plan.record_answer(interval, interval.end)
-    fanout = Fanout(context, plan, context.scan_hedge_delay, timeout)
+    fanout = Fanout(context, plan, context.scan_hedge_delay, deadline - context.runtime.get_time())
     missing = await fanout.run()
     if missing and not (allows_partial and plan.replies):
         raise UnavailableError(f"range {missing[0]} is unreachable: {fanout.last_failure}")
@@ -72,6 +77,26 @@ async def check_deletions(
             return DeletionCheck(positions, None, missing)
         publishers.update(reply.publishers)
     return DeletionCheck(positions, sorted(publishers), missing)
+
+
+async def _wait_for_upgraded_records(context: CoordinatorContext, timeout: float) -> bool:
+    """Return whether every range has protocol version 6.
+
+    Wait only while the links show that the records are outdated, as just after an upgrade.
+    """
+    deadline, endpoint = context.runtime.get_time() + timeout, context.endpoint
+    while older_names := {
+        member.peer.name
+        for route in context.range_map.routes
+        for member in route.record.members + route.record.absent_members
+        if member.peer.version < PROTOCOL_VERSION_6
+    }:
+        peers = [endpoint.local, *endpoint.get_connected_peers()]
+        version = min((peer.version for peer in peers if peer.name in older_names), default=0)
+        if version < PROTOCOL_VERSION_6 or context.runtime.get_time() >= deadline:
+            return False
+        await asyncio.sleep(_UPGRADE_POLL_INTERVAL)
+    return True
 
 
 class DeletionCheckPlan(KeySpacePlan):
