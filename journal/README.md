@@ -26,6 +26,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Bulk loads on 1,000 peers](bulk-load.md)
 - [Proving that no proxy resent a write](connection-id.md)
 - [What a deduplication record holds, and for how long](deduplication.md)
+- [Deduplication without ceilings, and one check for late writes](record-runs.md)
 - [Late writes and reused request ids](late-writes.md)
 - [Limits for each publisher](quotas.md)
 - [A single-row write above the log](single-row-writes.md)
