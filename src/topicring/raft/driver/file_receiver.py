@@ -13,16 +13,18 @@ from topicring.storage.disk import Disk
 from topicring.storage.errors import CorruptDataError
 from topicring.storage.files import FileRef, FileStore, FileWriter, StoredFile
 
+_MAX_UNWRITTEN_BYTES = 12 << 20  # Parts go on arriving during a sync.
+
 _Span = tuple[FileRef, int, int]  # With an offset and a byte count.
 
 
 class FileReceiver:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
-        # Only the disk's thread changes these, while `_write` is pending.
+        # Only the disk's thread changes these, during an attempt.
         self._files: dict[FileRef, StoredFile] = {}
         self._writers: dict[FileRef, tuple[FileWriter, int]] = {}  # With the bytes written.
-        self._write: asyncio.Future[None] | None = None
+        self._writes: deque[tuple[asyncio.Future[None], int]] = deque()  # With their sizes.
 
     def count_bytes(self) -> int:
         """Return what earlier attempts have received."""
@@ -36,7 +38,9 @@ class FileReceiver:
         self, refs: Iterable[FileRef], own_files: Iterable[StoredFile]
     ) -> deque[_Span]:
         """Drop what `refs` do not include, and adopt the intact `own_files` that they do."""
-        await self._finish_write()
+        await self._disk.write_files(
+            lambda _: None
+        )  # It follows the writes of an attempt that has failed.
         unique_refs = dict.fromkeys(refs)
         known = {**self._files, **{file.ref: file for file in own_files if not file.damage}}
         self._files = {ref: known[ref] for ref in unique_refs if ref in known}
@@ -54,37 +58,43 @@ class FileReceiver:
         spans: deque[_Span],
         on_part: Callable[[], None] = lambda: None,
     ) -> dict[FileRef, StoredFile]:
-        """Return the files of the last `find_missing_spans`. A part is written beside the next."""
+        """Return the files of the last `find_missing_spans`. Fetches and writes overlap."""
+        fetches: deque[tuple[tuple[_Span, ...], asyncio.Future[list[bytes]]]] = deque()
         try:
-            while spans:
-                part_spans = _take_spans(spans, fetcher.max_bytes)
-                parts = await fetcher.fetch_part(
-                    FETCH_FILE_PART, replace(request, spans=part_spans)
-                )
+            while spans or fetches:
+                while spans and len(fetches) < fetcher.max_concurrency:
+                    part_request = replace(request, spans=_take_spans(spans, fetcher.max_bytes))
+                    fetch = asyncio.ensure_future(fetcher.fetch_part(FETCH_FILE_PART, part_request))
+                    fetches.append((part_request.spans, fetch))
+                part_spans, fetch = fetches.popleft()
+                parts = await fetch
                 if [len(part) for part in parts] != [count for _, _, count in part_spans]:
                     raise CorruptDataError(f"{fetcher.source.name} sent other spans than requested")
-                fetcher.record_part(sum(map(len, parts)))
-                await self._finish_write()
-                write_parts = functools.partial(self._write_parts, part_spans, parts)
-                self._write = self._disk.write_files(write_parts)
+                fetcher.record_part(byte_count := sum(map(len, parts)))
+                write = self._disk.write_files(
+                    functools.partial(self._write_parts, part_spans, parts)
+                )
+                self._writes.append((write, byte_count))
+                await self._wait_for_writes(_MAX_UNWRITTEN_BYTES)
                 on_part()
-            await self._finish_write()
-        except asyncio.CancelledError:
-            if self._write is not None:
-                self._write.cancel()  # Nothing would retrieve its error.
-            raise
-        except Exception:
-            await self._finish_write()
-            raise
+            await self._wait_for_writes(-1)
+        finally:
+            for future in [*(fetch for _, fetch in fetches), *(write for write, _ in self._writes)]:
+                if not future.cancel() and not future.cancelled():
+                    future.exception()  # Only the first error is raised.
+            self._writes.clear()
         return self._files
 
-    async def _finish_write(self) -> None:
-        write, self._write = self._write, None
-        if write is not None:
-            await write
+    async def _wait_for_writes(self, max_bytes: int) -> None:
+        while self._writes and (
+            self._writes[0][0].done() or sum(count for _, count in self._writes) > max_bytes
+        ):
+            await self._writes.popleft()[0]
 
     def _write_parts(self, spans: Sequence[_Span], parts: list[bytes], store: FileStore) -> None:
         for (ref, offset, byte_count), part in zip(spans, parts, strict=True):
+            if offset and ref not in self._writers:
+                return  # An earlier write has failed.
             writer = self._writers.pop(ref)[0] if offset else store.create_file()
             writer.write(part)
             if offset + byte_count < ref.byte_count:

@@ -25,6 +25,7 @@ _PART_DURATION = 0.5
 _SMALL_PART_BYTES = 512 << 10
 _TARGET_BYTES_PER_SECOND = 50 << 20
 _MAX_PART_GROWTH = 8
+_MAX_CONCURRENCY = 4
 _RECONNECT_DELAY = 0.2
 # A transfer waits for its next part for as long as it has run, within these bounds.
 MIN_STALL_TIMEOUT = 2.0
@@ -52,6 +53,12 @@ class PartFetcher:
     @property
     def elapsed(self) -> float:
         return self._runtime.get_time() - self._started_at
+
+    @property
+    def max_concurrency(self) -> int:
+        """On a fast link, the threads and the encryption of both peers then work at once."""
+        is_fast = self.max_bytes >= _SMALL_PART_BYTES and self._duration < _PART_DURATION / 2
+        return _MAX_CONCURRENCY if is_fast else 1
 
     async def fetch_part(self, method: Method[Request, Reply], request: Request) -> Reply:
         """Ask again only after a connection has failed, so that no part is in flight twice."""
