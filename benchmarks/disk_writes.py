@@ -12,17 +12,21 @@ from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.protocol.raft_state import Configuration, Entry, HardState, SnapshotPoint
+from topicring.raft.driver.applier import CapturedState
+from topicring.replica.state.range_state import RangeState
+from topicring.replica.state.snapshot import RangeCapture
 from topicring.storage.disk import Identity, Snapshot
 from topicring.storage.system_disk import SystemDisk
 
 ROW_COUNT = 125_000
 
 
-def build_chunks():
-    vectors = generate_vectors("topics", ROW_COUNT, 1)
+def build_state():
+    vectors, manifest = generate_vectors("topics", ROW_COUNT, 1), Manifest(exchange_id="bench")
     sources = [format_source(index) for index in range(ROW_COUNT)]
-    batch = build_batch(Manifest(exchange_id="bench"), "publisher", vectors, sources, None)
-    return [part.encode() for part in batch.take(sort_unique_keys(batch.keys)[0]).split(1 << 20)]
+    batch, state = build_batch(manifest, "publisher", vectors, sources, None), RangeState(manifest)
+    state.table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
+    return state
 
 
 async def measure_operations(label, operations):
@@ -44,12 +48,16 @@ async def run_benchmark(directory):
         command = random.randbytes(size)
         appends = (disk.append(HardState(1), [Entry(index, 1, command)]) for index in indices)
         await measure_operations(f"append of {size} bytes", appends)
-    snapshot = Snapshot(SnapshotPoint(1030, 1, configuration), build_chunks())
-    await measure_operations("snapshot", [disk.save_snapshot(snapshot, keep_later_entries=True)])
+    captured = CapturedState(SnapshotPoint(1030, 1, configuration), RangeCapture(build_state()))
+
+    async def save_checkpoint():
+        await disk.save_snapshot(await captured.persist(disk), keep_later_entries=True)
+
+    await measure_operations("checkpoint of new rows", [save_checkpoint()])
+    await measure_operations("checkpoint without new rows", [save_checkpoint()])
     await disk.close()
     stored_bytes = sum(path.stat().st_size for path in directory.glob("data/*/*"))
-    raw_bytes = sum(map(len, snapshot.chunks))
-    print(f"bytes per row: {raw_bytes / ROW_COUNT:.0f} raw, {stored_bytes / ROW_COUNT:.0f} stored")
+    print(f"stored bytes per row: {stored_bytes / ROW_COUNT:.0f}")
 
 
 if __name__ == "__main__":

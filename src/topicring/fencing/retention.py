@@ -23,6 +23,7 @@ from topicring.gossip.gossip import Gossip
 from topicring.health.member_status import fetch_fresh_record
 from topicring.model.errors import TopicringError
 from topicring.model.ring import RangeRecord, generate_id
+from topicring.raft.driver.machine import COPY_MARGIN_SHARE, estimate_unpersisted_bytes
 from topicring.replica.context import ReplicaContext
 from topicring.replica.ownership import predict_replica_ownership
 from topicring.replica.replica import Replica
@@ -48,7 +49,7 @@ class _Capture:
     persist: Callable[[Disk], Awaitable[StoredReplica]]
     interval: Interval
     generation: int
-    byte_count: int
+    byte_count: int  # To write. The copy shares the replica's other files.
 
 
 class CopyRetention:
@@ -103,7 +104,7 @@ class CopyRetention:
             if await self._confirm_owners(intervals):
                 return True
             space = await context.disk.measure_space()
-            if space.free_bytes < capture.byte_count + space.margin_bytes:
+            if space.free_bytes < capture.byte_count + COPY_MARGIN_SHARE * space.margin_bytes:
                 logger.warning("no disk space to keep %s, whose owner does not answer", intervals)
                 return False
             logger.warning("keeping an old copy of %s, whose owner does not answer", intervals)
@@ -125,7 +126,7 @@ class CopyRetention:
         if self._capture or replica.is_closed or not _is_out_of_contact(replica):
             return
         if (state := predict_replica_ownership(replica)).interval is not None:
-            byte_count = replica.machine.estimate_size().snapshot_bytes + log.unapplied_bytes
+            byte_count = estimate_unpersisted_bytes(replica.machine) + log.unapplied_bytes
             self._capture = _Capture(
                 log.capture_replica(), state.interval, state.generation, byte_count
             )

@@ -1,6 +1,7 @@
 """Reads the copies that a peer offers to a recovery, and sends parts of them to other peers."""
 
 import contextlib
+import functools
 import itertools
 from collections.abc import AsyncGenerator, Iterable, Iterator
 
@@ -31,7 +32,7 @@ from topicring.replica.replica import Replica
 from topicring.replica.state.history import RequestHistory
 from topicring.replica.state.machine import apply_command
 from topicring.replica.state.range_state import RangeState
-from topicring.replica.state.snapshot import RangeCapture, open_state
+from topicring.replica.state.snapshot import RangeCapture, StreamDecoder, open_state
 from topicring.storage.disk import Identity, StoredReplica
 from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.storage.files import Content, MemoryFileStore
@@ -158,15 +159,14 @@ class CopyReader:
     async def fetch_state(self, source: Import) -> RangeState:
         """Return a state with the rows of `source.interval`."""
         context = self._context
-        chunks: list[bytes] = []
+        decoder, index = StreamDecoder(context.manifest, context.disk.files), 0
         while True:
-            request = ChunkRequest(source.identity, source.interval, len(chunks))
+            request = ChunkRequest(source.identity, source.interval, index)
             chunk = await context.endpoint.call(source.peer, FETCH_CHUNK, request, COPY_TIMEOUT)
             if chunk is None:
-                return await context.runtime.run_in_worker(
-                    lambda: open_state(context.manifest, Content(chunks), None)
-                )
-            chunks.append(chunk)
+                return await context.runtime.run_in_worker(decoder.finish)
+            await context.runtime.run_in_worker(functools.partial(decoder.add_chunk, chunk))
+            index += 1
 
     def cancel_exports(self) -> None:
         self._exports.clear()

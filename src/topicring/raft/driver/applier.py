@@ -103,6 +103,9 @@ class Applier:
                 message = f"leadership ended before entry {proposal.index} was acknowledged"
                 fail_future(proposal.future, OutcomeUnknownError(message))
 
+    def count_unapplied_bytes(self) -> int:
+        return self._log.count_bytes(self.applied_index, self._log.last_index)
+
     def capture_state(self) -> CapturedState:
         return CapturedState(self._log.get_point(self.applied_index), self.machine.capture_state())
 

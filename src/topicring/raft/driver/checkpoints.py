@@ -4,6 +4,7 @@ import math
 import random
 
 from topicring.raft.driver.applier import Applier
+from topicring.raft.driver.machine import estimate_unpersisted_bytes
 from topicring.storage.disk import Disk, DiskSpace
 
 # A checkpoint writes the deletion marks of all rows, so its interval grows with the state. The
@@ -52,7 +53,13 @@ class CheckpointSchedule:
         if now >= self._next_size_check:
             self._next_size_check = now + _SIZE_CHECK_PERIOD * self.factor
             self._max_replay_cost = self._compute_max_replay_cost()
-        return self._applier.replay_cost > self._max_replay_cost and now >= self._postponed_until
+        excess_cost = self._applier.replay_cost - self._max_replay_cost
+        # A checkpoint copies the unapplied entries, of which a start can have many.
+        return (
+            excess_cost > 0
+            and excess_cost > self._applier.count_unapplied_bytes()
+            and now >= self._postponed_until
+        )
 
     def _compute_max_replay_cost(self) -> float:
         """The files that the state no longer uses count like entries: both would be freed."""
@@ -61,6 +68,6 @@ class CheckpointSchedule:
         used_refs = {file.ref for file in machine.list_files()}
         refs = {file.ref for file in self._disk.list_files()}
         obsolete_bytes = sum(ref.byte_count for ref in refs - used_refs)
-        new_bytes = max(0, stored_bytes - sum(ref.byte_count for ref in used_refs))
+        new_bytes = estimate_unpersisted_bytes(machine)
         cost = min(max(_COST_SHARE * stored_bytes, MIN_CHECKPOINT_COST), _MAX_CHECKPOINT_COST)
         return min(self.factor * cost, self._min_freed_bytes + new_bytes) - obsolete_bytes

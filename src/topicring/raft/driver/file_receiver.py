@@ -4,6 +4,7 @@ import asyncio
 import functools
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -79,9 +80,10 @@ class FileReceiver:
                 on_part()
             await self._wait_for_writes(-1)
         finally:
-            for future in [*(fetch for _, fetch in fetches), *(write for write, _ in self._writes)]:
-                if not future.cancel() and not future.cancelled():
-                    future.exception()  # Only the first error is raised.
+            for _, fetch in fetches:
+                _abandon_future(fetch)
+            for write, _ in self._writes:
+                _abandon_future(write)
             self._writes.clear()
         return self._files
 
@@ -103,6 +105,11 @@ class FileReceiver:
                 self._files[ref] = file
             else:
                 raise CorruptDataError(f"the received file {ref.name} fails its checksum")
+
+
+def _abandon_future(future: asyncio.Future[Any]) -> None:
+    if not future.cancel() and not future.cancelled():
+        future.exception()  # Only the first error of an attempt is raised.
 
 
 def _take_spans(spans: deque[_Span], max_bytes: int) -> tuple[_Span, ...]:

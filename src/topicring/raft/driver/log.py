@@ -131,7 +131,7 @@ class ReplicatedLog(Driver):
 
     @property
     def unapplied_bytes(self) -> int:
-        return self._log.count_bytes(self._applier.applied_index, self._log.last_index)
+        return self._applier.count_unapplied_bytes()
 
     @property
     def read_rate(self) -> float:

@@ -1,7 +1,7 @@
 """What a replicated log needs from the state machine that it feeds."""
 
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Protocol, TypeVar
+from typing import Any, Protocol, TypeVar
 
 from topicring.protocol.raft_state import Entry
 from topicring.protocol.state_size import StateSize
@@ -55,3 +55,9 @@ class StateMachine(Protocol[State]):
 
     def install_state(self, state: State) -> None:
         """Replace the applied state, and forget all tracked entries."""
+
+
+def estimate_unpersisted_bytes(machine: StateMachine[Any]) -> int:
+    """Return about what a checkpoint would write now."""
+    file_bytes = sum(ref.byte_count for ref in {file.ref for file in machine.list_files()})
+    return max(0, machine.estimate_size().snapshot_bytes - file_bytes)

@@ -95,6 +95,8 @@ class SnapshotManager:
         if now >= self._next_damage_check:
             self._next_damage_check = now + _DAMAGE_CHECK_PERIOD
             self._has_damage = bool(self._disk.list_damaged_files())
+            if not self._has_damage and now < self._node.local.lease.expiry:
+                self.downloader.drop_files()  # It has caught up without them.
         return (
             self._needs_checkpoint(now)
             or self._needs_download()
@@ -110,9 +112,7 @@ class SnapshotManager:
             elif self._needs_checkpoint(now):
                 await self._save_checkpoint()
             elif self._needs_download():
-                if await self._puller.pull_entries():
-                    self.downloader.drop_files()
-                else:
+                if not await self._puller.pull_entries():
                     await self._copy_state()
             elif self._has_damage:
                 await self._repair_files()
@@ -205,7 +205,6 @@ class SnapshotManager:
             self._next_damage_check = self._runtime.get_time() + _REPAIR_RETRY_DELAY
         else:
             self.repair_warning.clear()
-            self.downloader.drop_files()
         self._has_damage = False
 
     async def _replace_checkpoint(self) -> None:

@@ -18,9 +18,11 @@ from topicring.protocol.request_records import TimeSpan, group_records
 from topicring.protocol.steps import Incoming, Outgoing
 from topicring.replica.state.history import RequestHistory
 from topicring.replica.state.range_state import RangeState
+from topicring.storage.errors import DiskFailedError
 from topicring.storage.files import Content, FileStore
 
 _HISTORY_CHUNK_BYTES = 1 << 20
+_MAX_BUFFERED_BYTES = 64 << 20
 
 
 class _Header(msgspec.Struct):
@@ -86,20 +88,49 @@ def open_state(manifest: Manifest, content: Content, store: FileStore | None) ->
     state, header = _read_header(manifest, chunks)
     if header is None:
         return state
-    if header.history_counts is not None:
+    if header.history_counts is None:
+        while state.history.request_count < header.request_count:
+            _import_records(state, next(chunks, b""))
+        state.table = DescriptorTable.from_batches(manifest, chunks, store)
+    else:
         chunk_count, file_count = header.history_counts
         history_chunks = list(itertools.islice(chunks, chunk_count))
         state.history = RequestHistory.open(Content(history_chunks, content.files[:file_count]))
+        _restore_floors(state, header)
         state.table = DescriptorTable.open(manifest, Content(chunks, content.files[file_count:]))
-    state.history.raise_floor(max(header.recovery_floor, header.request_floor))
-    state.history.lower_floor(header.request_floor)
-    state.history.add_evicted_spans(header.evicted_spans)
-    if header.history_counts is None:
-        while state.history.request_count < header.request_count:
-            records = msgspec.msgpack.decode(next(chunks, b""), type=dict[bytes, bytes])
-            state.history.import_records(records)
-        state.table = DescriptorTable.from_batches(manifest, chunks, store)
     return state
+
+
+class StreamDecoder:
+    """Like `open_state`, for a stream that arrives one chunk at a time. Its methods block."""
+
+    def __init__(self, manifest: Manifest, store: FileStore) -> None:
+        self._state = RangeState(manifest)
+        self._store = store
+        self._header: _Header | None = None
+        self._batches: list[bytes] = []
+
+    def add_chunk(self, chunk: bytes) -> None:
+        if self._header is None:
+            self._state, self._header = _read_header(self._state.manifest, iter([chunk]))
+        elif self._state.history.request_count < self._header.request_count:
+            _import_records(self._state, chunk)
+        else:
+            self._batches.append(chunk)
+            if sum(map(len, self._batches)) >= _MAX_BUFFERED_BYTES:
+                self._flush_batches()
+
+    def finish(self) -> RangeState:
+        self._flush_batches()
+        return self._state
+
+    def _flush_batches(self) -> None:
+        manifest, batches, self._batches = self._state.manifest, self._batches, []
+        try:
+            table = DescriptorTable.from_batches(manifest, batches, self._store)
+        except DiskFailedError:  # The payloads may still fit in memory.
+            table = DescriptorTable.from_batches(manifest, batches)
+        self._state.table.upsert_table(table)
 
 
 def convert_stream(manifest: Manifest, chunks: Iterable[bytes], store: FileStore) -> Content:
@@ -118,4 +149,15 @@ def _read_header(manifest: Manifest, chunks: Iterator[bytes]) -> tuple[RangeStat
     state.interval, state.generation = header.interval, header.generation
     state.outgoing, state.incoming = header.outgoing, header.incoming
     state.last_write_index = header.last_write_index
+    _restore_floors(state, header)
     return state, header
+
+
+def _restore_floors(state: RangeState, header: _Header) -> None:
+    state.history.raise_floor(max(header.recovery_floor, header.request_floor))
+    state.history.lower_floor(header.request_floor)
+    state.history.add_evicted_spans(header.evicted_spans)
+
+
+def _import_records(state: RangeState, chunk: bytes) -> None:
+    state.history.import_records(msgspec.msgpack.decode(chunk, type=dict[bytes, bytes]))
