@@ -60,7 +60,7 @@ class FileReceiver:
         on_part: Callable[[], None] = lambda: None,
     ) -> dict[FileRef, StoredFile]:
         """Return the files of the last `find_missing_spans`. Fetches and writes overlap."""
-        fetches: deque[tuple[tuple[_Span, ...], asyncio.Future[list[bytes]]]] = deque()
+        fetches: deque[tuple[tuple[_Span, ...], asyncio.Task[list[bytes]]]] = deque()
         try:
             while spans or fetches:
                 while spans and len(fetches) < fetcher.max_concurrency:
