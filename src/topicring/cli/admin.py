@@ -13,7 +13,7 @@ from topicring.cli.operator_options import (
     add_manifest_options,
     select_given_options,
 )
-from topicring.cluster.manifest import build_manifest, describe_fit
+from topicring.cluster.manifest import build_manifest, describe_fit, describe_width
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.files import path_exists
 from topicring.trust.authority import (
@@ -59,6 +59,7 @@ def create_exchange(exchange_directory: Path, **manifest_options: Any) -> None:
         )
     if manifest.fit:
         click.echo(describe_fit(manifest))
+    click.echo(describe_width(manifest))
     click.echo(
         f"Created exchange {manifest.exchange_id} ({manifest.dimensions} dimensions, "
         f"{manifest.metric}) in {exchange_directory}.\n"

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 
 from topicring.balancing.view import AUTO_RANGE_COUNT, compute_range_count
+from topicring.curve.interval import MAX_SHORT_DIMENSIONS
 from topicring.model import api
 from topicring.model.encoder import EncoderSpec
 from topicring.model.errors import InvalidRequestError
@@ -106,11 +107,13 @@ def describe_fit(manifest: Manifest) -> str:
     """Return a line for the operator; empty if there was no sample."""
     if not (fit := manifest.fit):
         return ""
+    if manifest.is_wide:
+        return "Fitted the cells and the rotation to the sample."
     estimate = (
         f"With {fit.expected_peers:,} peers and {ASSUMED_ROWS_PER_PEER * fit.expected_peers:,} "
         f"descriptors, a top-{ASSUMED_K} query should contact about"
     )
-    if manifest.planes:
+    if manifest.is_fitted:
         return (
             f"Fitted the grid to the sample. {estimate} {fit.fitted_fanout:.1f} peers; "
             f"on the default grid, {fit.default_fanout:.1f}."
@@ -119,6 +122,31 @@ def describe_fit(manifest: Manifest) -> str:
         f"Kept the default grid, which suits the sample better. {estimate} "
         f"{fit.default_fanout:.1f} peers; on a fitted grid, {fit.fitted_fanout:.1f}."
     )
+
+
+def describe_width(manifest: Manifest) -> str:
+    """Return what the number of dimensions costs, and what the other choice would."""
+    if not manifest.is_wide:
+        text = (
+            f"At {manifest.dimensions} dimensions, a query contacts only the ranges near it, so "
+            "the exchange can grow to hundreds of millions of descriptors."
+        )
+        if manifest.encoder and manifest.encoder.projection:
+            text += (
+                " Answers are exact for the shortened vectors, but miss most of the model's own "
+                "nearest texts (two thirds, with all-MiniLM-L6-v2 at 32 dimensions). Omit "
+                "--dimensions to keep them."
+            )
+        return text
+    text = (
+        f"At {manifest.dimensions} dimensions, each copy of a vector takes "
+        f"{4 * manifest.dimensions:,} bytes of disk, and an exact query searches every range, "
+        "which suits about 10 million descriptors. For more, give queries max_ranges, or use at "
+        f"most {MAX_SHORT_DIMENSIONS} dimensions."
+    )
+    if not manifest.is_fitted:
+        text += " Without --sample, searches are slower, and max_ranges misses far more results."
+    return text
 
 
 def _check_axis_labels(manifest: Manifest) -> None:

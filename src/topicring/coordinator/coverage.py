@@ -25,6 +25,7 @@ class Coverage:
         self.answers: list[Interval] = []  # The caller appends each answered interval.
         self.vector = vector
         self._partition: Geometry | None = None
+        self._tight_radius = 0.0  # The bounds beyond it may be loose.
         self._part_bounds: dict[Interval, float] | None = None
 
     def find_uncovered(
@@ -41,8 +42,12 @@ class Coverage:
         bound depends on the interval alone. With `max_ranges`, only that many of its intervals are
         considered, and the result proves nothing about the others.
         """
-        if partition is not self._partition:
-            self._rank_intervals(partition)
+        # No bound exceeds an infinite radius, so none is worth tightening.
+        tight_radius = radius if radius < math.inf else 0.0
+        if max_ranges is not None:  # The same intervals must come first at every radius.
+            tight_radius = math.inf
+        if partition is not self._partition or tight_radius > self._tight_radius:
+            self._rank_intervals(partition, tight_radius)
         bounds, intervals, answers = self._bounds, partition.intervals, set(self.answers)
         # While every answer is a whole interval of `partition`, each other one is unanswered.
         answered_keys = None if answers <= self._whole_intervals else IntervalSet(self.answers)
@@ -67,24 +72,33 @@ class Coverage:
     def find_home(self, partition: Geometry) -> Interval:
         """Return the interval of `partition` with the lowest bound."""
         if partition is not self._partition:
-            self._rank_intervals(partition)
+            self._rank_intervals(partition, 0.0)
         return partition.intervals[self._order[0]]
 
-    def find_nearest(self, partition: Geometry, radius: float) -> tuple[list[Interval], float]:
-        """Return the home interval and the others within `radius`, and the bound of the next."""
-        nearest, next_bound = [self.find_home(partition)], math.inf
+    def find_nearest(
+        self, partition: Geometry, radius: float, max_bound: float
+    ) -> tuple[list[Interval], float]:
+        """Return the home interval and the others within `radius`, and the bound of the next.
+
+        That bound is at most `max_bound`, which is at least `radius`.
+        """
+        if partition is not self._partition or max_bound > self._tight_radius:
+            self._rank_intervals(partition, max_bound)
+        nearest, next_bound = [self.find_home(partition)], max_bound
         for index in self._order[1:]:
             if self._bounds[index] > radius:
-                next_bound = self._bounds[index]
+                next_bound = min(self._bounds[index], max_bound)
                 break
             nearest.append(partition.intervals[index])
         self._whole_intervals.update(nearest)
         return nearest, next_bound
 
-    def _rank_intervals(self, partition: Geometry) -> None:
-        self._bounds, self._order = partition.rank_intervals(self.vector)
-        self._partition = partition
-        self._whole_intervals: set[Interval] = set()  # Some of those of `partition`.
+    def _rank_intervals(self, partition: Geometry, tight_radius: float) -> None:
+        if partition is not self._partition:
+            self._partition = partition
+            self._whole_intervals: set[Interval] = set()  # Some of those of `partition`.
+        self._bounds, self._order = partition.rank_intervals(self.vector, tight_radius)
+        self._tight_radius = tight_radius if partition.is_lazy else math.inf
 
     def _find_parts(
         self, partition: Geometry, answered_keys: IntervalSet, interval: Interval, radius: float

@@ -221,10 +221,11 @@ class SpeculativeSearchPlan(SearchPlan):
         if radius == math.inf:
             return
         self._predicted_radius, self._batch_size = radius, self.widening_factor
-        nearest, next_bound = self.find_nearest(self._context.get_partition(), radius)
+        # A radius beyond the next range's bound needs a second round anyway.
+        nearest, self._speculative_radius = self.find_nearest(
+            self._context.get_partition(), radius, MAX_SPECULATIVE_FACTOR * radius
+        )
         self._first_batch = nearest[: self.query.max_ranges]
-        # A radius beyond `next_bound` needs a second round anyway.
-        self._speculative_radius = min(next_bound, MAX_SPECULATIVE_FACTOR * radius)
         self._speculative_intervals = set(self._first_batch[1:])
 
     def find_needed(self) -> list[Interval]:

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from topicring.curve.grid import Grid, find_cell_edge
 from topicring.curve.interval import CURVE_BYTES, KEY_BYTES, Interval, decode_boundary
 from topicring.curve.jit import compile_kernel
-from topicring.curve.paths import MAX_DEPTH, ROOT_PATH
+from topicring.curve.paths import MAX_DEPTH, ROOT_PATH, get_depth
 
 # Shape (2, curve_axes, box_count): the lowest and the highest coordinate, both inclusive.
 Boxes = NDArray[np.float32]
@@ -36,16 +36,17 @@ def compute_region(grid: Grid, interval: Interval) -> Region:
     suffix_bits = 8 * KEY_BYTES - index_bits
     first_index = decode_boundary(interval.start) >> suffix_bits
     last_index = (decode_boundary(interval.end) - 1) >> suffix_bits
-    blocks = list(_split_aligned(first_index, last_index + 1))
-    boxes, paths = np.empty((2, grid.curve_axes, len(blocks)), np.float32), []
-    low, high = map(float, grid.bounds)
-    for box, (index, free_bits) in enumerate(blocks):
+    parts = []
+    for index, free_bits in _split_aligned(first_index, last_index + 1):
         prefix, prefix_bits = index >> free_bits, index_bits - free_bits
-        paths.append(grid.tree.find_path(prefix, prefix_bits) if grid.tree else ROOT_PATH)
-        prefix_bits -= paths[-1].bit_length() - 1
+        for path in grid.tree.find_paths(prefix, prefix_bits) if grid.tree else [ROOT_PATH]:
+            parts.append((path, prefix, max(prefix_bits - get_depth(path), 0)))
+    boxes = np.empty((2, grid.curve_axes, len(parts)), np.float32)
+    low, high = map(float, grid.bounds)
+    for box, (_, prefix, prefix_bits) in enumerate(parts):
         key = (prefix % (1 << prefix_bits) << (8 * KEY_BYTES - prefix_bits)).to_bytes(KEY_BYTES)
         _decode_prefix(key, min(prefix_bits, cell_bits), low, high, grid.axis_bits, boxes, box)
-    return Region(boxes, paths)
+    return Region(boxes, [path for path, _, _ in parts])
 
 
 def _split_aligned(start: int, end: int) -> Iterator[tuple[int, int]]:

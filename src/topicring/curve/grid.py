@@ -11,6 +11,7 @@ import numpy as np
 from topicring.curve.interval import CURVE_BYTES, MAX_SHORT_DIMENSIONS
 from topicring.curve.jit import compile_kernel
 from topicring.curve.planes import PlaneTree
+from topicring.curve.rotation import Rotation
 
 # Finer cells would separate almost no float32 values.
 MAX_AXIS_BITS = 32
@@ -25,6 +26,7 @@ class Grid(msgspec.Struct, frozen=True):
     dimensions: int
     bounds: tuple[float, float]
     tree: PlaneTree | None = None  # If set, the curve traverses the cells once for each leaf.
+    rotation: Rotation | None = None  # If set, the curve traverses the leading rotated axes.
 
     @property
     def curve_axes(self) -> int:

@@ -8,6 +8,7 @@ the lower levels: a 1 reflects slot 0, and a 0 swaps the slot with slot 0.
 import numpy as np
 from numpy.typing import NDArray
 
+from topicring.curve.cells import Weights, compute_scores
 from topicring.curve.grid import Grid, quantize_coordinate
 from topicring.curve.interval import CURVE_BYTES
 from topicring.curve.jit import bind_on_first_call, compile_kernel
@@ -23,9 +24,30 @@ def encode_vector_data(grid: Grid, vector_data: bytes) -> bytes:
     An index is big-endian, and left-aligned in CURVE_BYTES bytes.
     """
     low, high = grid.bounds
-    shape = grid.dimensions, grid.curve_axes
-    indices = _encode_rows(vector_data, *shape, float(low), float(high), grid.axis_bits)
+    curve_data, dimensions = vector_data, grid.dimensions
+    if rotation := grid.rotation:
+        dimensions = grid.curve_axes
+        weights, center = rotation.matrix[:dimensions].T.copy(), low / 2 + high / 2
+        curve_data = _rotate_rows(vector_data, weights, rotation.mean, center)
+    shape = dimensions, grid.curve_axes
+    indices = _encode_rows(curve_data, *shape, float(low), float(high), grid.axis_bits)
     return grid.tree.prepend_paths(vector_data, indices) if grid.tree else indices
+
+
+@compile_kernel(nogil=True)
+def _rotate_rows(
+    vector_data: bytes, weights: Weights, mean: NDArray[np.float32], center: float
+) -> bytes:
+    """Return the float32 coordinates on the columns of `weights`, with `mean` at `center`."""
+    rows = np.frombuffer(vector_data, np.float32).reshape(-1, len(weights))
+    offsets, scores = np.full(weights.shape[1], center), np.empty(weights.shape[1])
+    compute_scores(weights, offsets, -mean, offsets)
+    rotated = np.empty((len(rows), len(scores)), np.float32)
+    for row in range(len(rows)):
+        compute_scores(weights, offsets, rows[row], scores)
+        for axis in range(len(scores)):
+            rotated[row, axis] = scores[axis]
+    return rotated.tobytes()
 
 
 @bind_on_first_call

@@ -16,3 +16,10 @@ def get_depth(path: int) -> int:
 def compute_preorder_key(path: int) -> tuple[int, int]:
     """Sorts a node before its children, and disjoint nodes in the order of their keys."""
     return path << (MAX_DEPTH - get_depth(path)), path
+
+
+def list_leaf_paths(count: int, root: int = ROOT_PATH) -> list[int]:
+    """Return the leaves of a balanced tree, in key order. A power of two gives plain numbers."""
+    if count == 1:
+        return [root]
+    return list_leaf_paths(count // 2, 2 * root) + list_leaf_paths(count - count // 2, 2 * root + 1)

@@ -5,11 +5,11 @@ A ring with one range for each tile has convex ranges, which queries cross least
 first planes within a tile halve its rows, so a position estimates the rows below a key.
 """
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from itertools import pairwise
 
-from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, decode_boundary
+from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, Interval, decode_boundary
 from topicring.curve.paths import MAX_DEPTH, ROOT_PATH, get_depth
 
 _KEY_COUNT = decode_boundary(KEY_SPACE_END)
@@ -48,6 +48,11 @@ class Tiles:
         index = min(bisect_right(self._edges, value), self.count) - 1
         start, end = self._edges[index : index + 2]
         return index + (value - start) / (end - start)
+
+    def find_span(self, interval: Interval) -> tuple[int, int]:
+        """Return the first tile that overlaps `interval`, and the one after the last."""
+        start, end = decode_boundary(interval.start), decode_boundary(interval.end)
+        return bisect_right(self._edges, start) - 1, bisect_left(self._edges, end)
 
     def compute_boundaries(self, range_count: int) -> list[bytes]:
         """Return the `range_count + 1` edges of that many ranges. It is one of `aligned_counts`."""

@@ -393,9 +393,9 @@ class Exchange(Struct, frozen=True):
 
 
 def describe_exchange(manifest: Manifest, max_metadata_bytes: int = MAX_METADATA_BYTES) -> Exchange:
-    """Omit the planes, which are large and of no use to a client."""
+    """Omit the planes and cells, which are large and of no use to a client."""
     flags = {
-        "fitted": bool(manifest.planes),
+        "fitted": manifest.is_fitted,
         "requires_topic_space": bool(manifest.requires_topic_space),
         "encoder": manifest.encoder or None,
         "max_metadata_bytes": max_metadata_bytes,

@@ -23,8 +23,10 @@ def get_rotation(manifest: Manifest) -> Rotation | None:
 
 
 def build_grid(manifest: Manifest) -> Grid:
+    if not manifest.is_fitted:
+        return Grid(manifest.dimensions, manifest.bounds)
     try:
-        tree = _decode_tree(manifest.planes, manifest.dimensions) if manifest.planes else None
+        tree = _decode_tree(manifest.planes or b"", manifest.dimensions, manifest.cells or b"")
     except ValueError as error:
-        raise InvalidRequestError(f"the manifest has invalid planes: {error}") from error
-    return Grid(manifest.dimensions, manifest.bounds, tree)
+        raise InvalidRequestError(f"the manifest has invalid planes or cells: {error}") from error
+    return Grid(manifest.dimensions, manifest.bounds, tree, get_rotation(manifest))

@@ -57,6 +57,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     axis_labels: tuple[str, ...] | None = None
     # An encoded PlaneTree. While unset, the field is absent from the encoding and the digest.
     planes: bytes | msgspec.UnsetType = msgspec.UNSET
+    cells: bytes | msgspec.UnsetType = msgspec.UNSET  # Encoded Cells, which `planes` divide.
     rotation: bytes | msgspec.UnsetType = msgspec.UNSET  # Of a wide exchange that had a sample.
     # Unset without a sample, and in an exchange of release 0.3. It never affects a key.
     fit: Fit | msgspec.UnsetType = msgspec.UNSET
@@ -98,6 +99,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
             raise InvalidRequestError(f"fit is invalid: {error}") from None
 
     @property
+    def is_fitted(self) -> bool:
+        return bool(self.planes or self.cells)
+
+    @property
     def is_wide(self) -> bool:
         """Whether the vectors are too wide for a bound to exclude a range from a search."""
         return self.dimensions > MAX_SHORT_DIMENSIONS
@@ -113,5 +118,5 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
 def require_manifest_format(document: msgspec.Struct, manifest: Manifest) -> None:
     """Give `document` the `format_version` 3 if release 0.5.0 does not understand `manifest`."""
-    if manifest.requires_topic_space or manifest.encoder or manifest.is_wide:
+    if manifest.requires_topic_space or manifest.encoder or manifest.is_wide or manifest.cells:
         msgspec.structs.force_setattr(document, "format_version", 3)

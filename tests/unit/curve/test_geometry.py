@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.batches import encode_vectors
-from tests.support.curve_trees import generate_planes
+from tests.support.curve_trees import generate_cells, generate_planes
 from topicring.curve.boxes import compute_region
 from topicring.curve.geometry import Geometry
 from topicring.curve.grid import Grid, find_cell_edge
@@ -18,6 +18,7 @@ from topicring.curve.interval import (
     find_shortest_boundary,
     increment_key,
 )
+from topicring.curve.paths import list_leaf_paths
 from topicring.curve.planes import PlaneTree
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
@@ -46,10 +47,12 @@ def split_key_space(boundaries):
     return list(map(Interval, edges, edges[1:]))
 
 
-@pytest.mark.parametrize("has_tree", [False, True])
+@pytest.mark.parametrize(("has_tree", "cell_count"), [(False, 1), (True, 1), (True, 7)])
 @settings(max_examples=150)
 @given(st.integers(2, 32), st.sampled_from(BOUNDS), st.booleans(), st.integers(0, 2**32))
-def test_bound_never_exceeds_the_index_distance(has_tree, dimensions, bounds, is_cosine, seed):
+def test_bound_never_exceeds_the_index_distance(
+    has_tree, cell_count, dimensions, bounds, is_cosine, seed
+):
     rng, grid = np.random.default_rng(seed), Grid(dimensions, bounds)
     options = {"exchange_id": "test", "dimensions": dimensions, "bounds": bounds}
     vectors = generate_edge_vectors(rng, grid, 40)
@@ -60,7 +63,9 @@ def test_bound_never_exceeds_the_index_distance(has_tree, dimensions, bounds, is
         vectors = vectors * (1 + 0.8 * UNIT_NORM_TOLERANCE * rng.integers(-1, 2, (40, 1)))
         vectors = vectors.astype(np.float32)
     if has_tree:
-        options["planes"] = generate_planes(rng, vectors).tobytes()
+        options["planes"] = generate_planes(rng, vectors, list_leaf_paths(cell_count)).tobytes()
+        if cell_count > 1:
+            options["cells"] = generate_cells(rng, vectors, cell_count).tobytes()
         grid = build_grid(Manifest(**options))
     # Built as l2 even for cosine, because normalisation would move the vectors off the edges.
     batch = build_batch(Manifest(**options), "p", vectors, ["s"] * 40)

@@ -4,9 +4,12 @@ import numpy as np
 import pytest
 
 from tests.support.batches import encode_vectors
-from tests.support.curve_trees import find_leaf, generate_planes
-from topicring.curve import polytopes
+from tests.support.curve_trees import find_cell, find_leaf, generate_cells, generate_planes
+from topicring.curve.cells import encode_cells
+from topicring.curve.geometry import Geometry
 from topicring.curve.grid import Grid
+from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, Interval
+from topicring.curve.paths import get_depth, list_leaf_paths
 from topicring.curve.planes import PlaneTree, build_plane_type
 from topicring.model.vectors import UNIT_NORM_TOLERANCE
 
@@ -16,22 +19,40 @@ def build_tree(*planes):
     return PlaneTree.decode(np.array([*planes], build_plane_type(dimensions)).tobytes(), dimensions)
 
 
+def generate_tree(rng, vectors, cell_count):
+    """Return a tree, and the leaf of each vector by the documented rules."""
+    cells, roots = generate_cells(rng, vectors, cell_count), list_leaf_paths(cell_count)
+    planes = generate_planes(rng, vectors, roots)
+    planes_by_path = {path: (offset, normal) for path, offset, normal in planes.tolist()}
+    leaves = [find_leaf(planes_by_path, row, roots[find_cell(cells, row)]) for row in vectors]
+    cell_data = cells.tobytes() if cell_count > 1 else b""
+    return PlaneTree.decode(planes.tobytes(), vectors.shape[1], cell_data), leaves
+
+
+def build_geometry(tree, paths, is_spherical):
+    def find_edge(path, step):
+        value = (path + step - (1 << get_depth(path))) << (8 * KEY_BYTES - get_depth(path))
+        return KEY_SPACE_END if value >> (8 * KEY_BYTES) else value.to_bytes(KEY_BYTES)
+
+    intervals = [Interval(find_edge(path, 0), find_edge(path, 1)) for path in paths]
+    return Geometry(Grid(len(tree.cells.weights), (0, 1), tree), is_spherical, intervals)
+
+
 def compute_squared_bounds(tree, query, *paths, is_spherical=False):
-    nodes = polytopes.build_polytopes(tree, paths, is_spherical)
-    return polytopes.compute_squared_bounds(nodes, np.float32(query))
+    bounds = build_geometry(tree, paths, is_spherical).compute_bounds(np.float32(query).tobytes())
+    return 2 * bounds if is_spherical else np.square(bounds)
 
 
+@pytest.mark.parametrize("cell_count", [1, 11])
 @pytest.mark.parametrize("dimensions", [2, 7, 16, 17, 32])
-def test_index_is_the_leaf_path_followed_by_the_hilbert_index(dimensions):
+def test_index_is_the_leaf_path_followed_by_the_hilbert_index(dimensions, cell_count):
     rng = np.random.default_rng(dimensions)
     vectors = rng.random((50, dimensions), np.float32)
-    planes = generate_planes(rng, vectors)
-    tree = PlaneTree.decode(planes.tobytes(), dimensions)
-    planes_by_path = {path: (offset, normal) for path, offset, normal in planes.tolist()}
+    tree, leaves = generate_tree(rng, vectors, cell_count)
     hilbert_indices = encode_vectors(Grid(dimensions, (0, 1)), vectors)
     indices = encode_vectors(Grid(dimensions, (0, 1), tree), vectors)
-    for vector, hilbert_index, index in zip(vectors, hilbert_indices, indices, strict=True):
-        expected = f"{find_leaf(planes_by_path, vector):b}{int.from_bytes(hilbert_index):0256b}"
+    for leaf, hilbert_index, index in zip(leaves, hilbert_indices, indices, strict=True):
+        expected = f"{leaf:b}{int.from_bytes(hilbert_index):0256b}"
         assert f"{int.from_bytes(index):0256b}" == expected[1:257]
 
 
@@ -54,8 +75,9 @@ def test_spherical_bound_is_the_chord_to_the_cap():
 
 
 @pytest.mark.parametrize("is_spherical", [False, True])
+@pytest.mark.parametrize("cell_count", [1, 11])
 @pytest.mark.parametrize("seed", range(60))
-def test_bounds_of_all_nodes_stay_below_brute_force(seed, is_spherical):
+def test_bounds_of_all_nodes_stay_below_brute_force(seed, cell_count, is_spherical):
     """Clusters down to a few rounding steps wide put vectors and queries on the planes."""
     rng = np.random.default_rng(seed)
     dimensions, width = int(rng.integers(2, 33)), 10 ** rng.uniform(-7, 0.5)
@@ -66,17 +88,31 @@ def test_bounds_of_all_nodes_stay_below_brute_force(seed, is_spherical):
     else:
         vectors *= 10 ** rng.uniform(-20, 14)
     vectors = np.float32(vectors)
-    planes = generate_planes(rng, vectors)
-    planes_by_path = {path: (offset, normal) for path, offset, normal in planes.tolist()}
-    leaves = [find_leaf(planes_by_path, vector) for vector in vectors]
+    tree, leaves = generate_tree(rng, vectors, cell_count)
     rows, paths = zip(
         *((row, leaf >> n) for row, leaf in enumerate(leaves) for n in range(leaf.bit_length())),
         strict=True,
     )
-    nodes = polytopes.build_polytopes(PlaneTree(planes), paths, is_spherical)
+    geometry = build_geometry(tree, paths, is_spherical)
     for query in [*vectors, *-vectors[:5], *np.roll(vectors[:5], 1, axis=1)]:
         squares = np.square(np.float64(vectors) - query).cumsum(axis=1)[:, -1]
-        assert (polytopes.compute_squared_bounds(nodes, query) <= squares[list(rows)]).all()
+        distances = (squares / 2 if is_spherical else np.sqrt(squares))[list(rows)]
+        bounds = geometry.compute_bounds(query.tobytes())
+        assert (bounds <= distances).all()
+        radius = np.median(bounds)
+        lazy_bounds = np.asarray(geometry.rank_intervals(query.tobytes(), radius)[0])
+        assert (lazy_bounds <= distances).all()
+        assert np.array_equal(lazy_bounds[bounds < radius], bounds[bounds < radius])
+        assert (lazy_bounds[bounds > radius] >= radius).all()
+
+
+def test_bound_of_a_cell_combines_its_boundaries_with_its_planes():
+    """The cells are the quadrants of the first two axes, and a plane divides the last."""
+    weights = [[-1, -1, 0], [-1, 1, 0], [1, -1, 0], [1, 1, 0]]
+    planes = np.array([(7, 12, [0, 0, 1])], build_plane_type(3)).tobytes()
+    tree = PlaneTree.decode(planes, 3, encode_cells(np.float32(weights), np.zeros(4)))
+    bounds = compute_squared_bounds(tree, [-1, -7, 0], 4, 5, 6, 7, 14, 15)
+    assert bounds == pytest.approx([0, 49, 1, 50, 50, 194], rel=0.01)
 
 
 def test_bound_stays_below_the_distance_along_the_normal():
@@ -113,7 +149,7 @@ def test_bound_covers_a_vector_that_rounding_puts_on_the_other_side():
 @pytest.mark.parametrize(
     ("planes", "message"),
     [
-        ([(2, 0, [1, 0])], "must ascend from 1"),
+        ([(2, 0, [1, 0])], "must have a parent"),
         ([(1, 0, [1, 0]), (1, 0, [1, 0])], "must ascend from 1"),
         ([(1, 0, [1, 0]), (4, 0, [1, 0])], "must have a parent"),
         ([(1, 0, [1, 1])], "unit length"),

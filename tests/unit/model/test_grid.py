@@ -5,8 +5,8 @@ from msgspec.structs import replace
 from tests.support.batches import encode_vectors
 from topicring.bench.workload import generate_vectors
 from topicring.cluster.manifest import build_manifest, describe_fit
-from topicring.curve import fitting
-from topicring.curve.fitting import fit_tree
+from topicring.curve.fitting import short
+from topicring.curve.fitting.short import fit_short_layout
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import (
     DIGEST_BYTES,
@@ -15,9 +15,7 @@ from topicring.curve.interval import (
     Interval,
     find_shortest_boundary,
 )
-from topicring.curve.paths import get_depth
 from topicring.curve.planes import PlaneTree
-from topicring.curve.tiles import Tiles
 from topicring.model.errors import InvalidRequestError
 from topicring.model.grid import build_grid
 from topicring.model.manifest import Fit, Manifest
@@ -66,9 +64,10 @@ def test_fitting_halves_the_fanout_of_topics_on_seams():
 def test_degenerate_sample_gives_a_valid_tree(name):
     sample = DEGENERATE_SAMPLES[name](np.random.default_rng(0))
     assert fit_manifest(sample).fit.fitted_fanout >= 1
-    tree = fit_tree(np.unique(np.float32(sample), axis=0), 12)
-    assert PlaneTree.decode(tree.planes, 16).find_path(0, 1) == 0b10
-    assert Tiles(tree.tile_paths).count > 1
+    vectors = np.random.default_rng(0).permutation(np.unique(np.float32(sample), axis=0))
+    cells, planes = fit_short_layout(vectors, 12, 0.1 * np.float64(vectors).std(), False)
+    tree = PlaneTree.decode(planes, 16, cells)
+    assert len(set(tree.cells.find_cells(vectors.tobytes()))) > 1
 
 
 def test_tiles_hold_equal_shares_of_other_rows():
@@ -84,11 +83,18 @@ def test_tiles_hold_equal_shares_of_other_rows():
     assert manifest.fit.fitted_fanout < 0.7 * manifest.fit.default_fanout
 
 
-def test_every_tile_fits_within_the_depth_limit(monkeypatch):
-    monkeypatch.setattr(fitting, "MAX_TILE_DEPTH", 5)
-    tree = fit_tree(generate_vectors("topics", 3000, 1), 30)
-    assert len(tree.tile_paths) == 30
-    assert max(map(get_depth, tree.tile_paths)) == 5
+def test_descent_reduces_the_fanout_of_overlapping_topics(monkeypatch):
+    sample, options = generate_vectors("embedding", 12_000, 1), {"metric": "cosine"}
+    fanout = fit_manifest(sample, **options).fit.fitted_fanout
+    monkeypatch.setattr(short, "MAX_STEP_COUNT", 0)
+    assert fanout < 0.95 * fit_manifest(sample, **options).fit.fitted_fanout
+
+
+@pytest.mark.parametrize("peer_count", [1, 12, 100_000])
+def test_any_ring_size_can_be_fitted(peer_count):
+    manifest = fit_manifest(generate_vectors("topics", 2000, 1), expected_peers=peer_count)
+    assert manifest.fit.fitted_fanout >= 1
+    assert encode_vectors(build_grid(manifest), generate_vectors("topics", 10, 2)).any()
 
 
 def test_default_grid_is_kept_if_held_out_rows_do_better_on_it():
@@ -96,7 +102,7 @@ def test_default_grid_is_kept_if_held_out_rows_do_better_on_it():
     rng = np.random.default_rng(0)
     sample = rng.integers(0, 2, (1000, 16)) + rng.normal(0, 0.01, (1000, 16))
     manifest = fit_manifest(sample, expected_peers=1000)
-    assert not manifest.planes
+    assert not manifest.is_fitted
     assert manifest.bounds == MANIFEST.bounds
     assert manifest.get_tiles() is None
     assert describe_fit(manifest).startswith("Kept the default grid")
@@ -116,9 +122,12 @@ def test_invalid_sample_names_the_row():
         fit_manifest([[0] * 16, [0] * 3])
 
 
-def test_truncated_planes_are_rejected():
-    with pytest.raises(InvalidRequestError, match="the manifest has invalid planes"):
-        build_grid(replace(MANIFEST, planes=bytes(71)))
+@pytest.mark.parametrize(
+    "fields", [{"planes": bytes(71)}, {"cells": bytes(71)}, {"cells": b"\xff" * 72}]
+)
+def test_invalid_planes_or_cells_are_rejected(fields):
+    with pytest.raises(InvalidRequestError, match="the manifest has invalid planes or cells"):
+        build_grid(replace(MANIFEST, **fields))
 
 
 def test_digest_covers_planes_only_if_they_are_set():

@@ -16,7 +16,9 @@ from topicring.curve.interval import (
     Interval,
     find_shortest_boundary,
 )
+from topicring.curve.tiles import Tiles
 
+_MAX_ALIGNED_RATIO = 1.25
 _NEIGHBOUR_COUNT = 8
 _BLOCK_QUERY_COUNT = 50
 # Half the width of the window in which the balancer takes the shortest boundary, of a range.
@@ -46,6 +48,15 @@ def estimate_radii(rows: Vectors, queries: Vectors, ranks: list[float]) -> NDArr
     return np.asarray(np.exp(log_distances.mean(axis=1) + offsets[:, None]))
 
 
+def find_aligned_boundaries(grid: Grid, rows: Vectors, range_count: int) -> list[bytes] | None:
+    """Return the edges of `range_count` ranges that follow the cells, if `rows` would fit them."""
+    if not grid.tree or range_count not in (tiles := Tiles(grid.tree.cells.paths)).aligned_counts:
+        return None
+    largest_count = np.bincount(grid.tree.cells.find_cells(rows.tobytes())).max()
+    is_balanced = largest_count <= _MAX_ALIGNED_RATIO * len(rows) / tiles.count
+    return tiles.compute_boundaries(range_count) if is_balanced else None
+
+
 def find_equal_boundaries(grid: Grid, rows: Vectors, range_count: int) -> list[bytes]:
     """Return the edges of at most `range_count` ranges with about equal shares of `rows`."""
     indices = np.frombuffer(encode_vector_data(grid, rows.tobytes()), f"S{CURVE_BYTES}")
@@ -68,6 +79,9 @@ def compute_mean_fanouts(
 ) -> list[float]:
     """Return the mean number of the ranges between `edges`, for each row of Euclidean `radii`."""
     geometry = Geometry(grid, is_cosine, list(map(Interval, edges, edges[1:])))
-    bounds = np.array([geometry.compute_bounds(query.tobytes()) for query in queries])
     limits = np.square(radii) / 2 if is_cosine else radii
+    pairs = zip(queries, limits.max(axis=0), strict=True)
+    bounds = np.array(
+        [geometry.rank_intervals(query.tobytes(), limit)[0] for query, limit in pairs]
+    )
     return [float((bounds <= row[:, None]).sum(axis=1).mean()) for row in limits]

@@ -5,11 +5,15 @@ of its split. Candidates come from 2-means and from the principal axes, and grad
 them into the valleys between topics.
 """
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+_MAX_ROW_COUNT = 2000
+_MAX_BALL_COUNT = 4000
+_STEP_COUNT = 8
+_CLUSTERING_COUNT = 3
 _CLUSTERING_STEP_COUNT = 4
 _PRINCIPAL_AXIS_COUNT = 2
 _INITIAL_STEP_SIZE = 0.25
@@ -26,31 +30,27 @@ Floats = NDArray[np.floating]
 
 
 class Balls(NamedTuple):
-    centers: Floats
-    radii: Floats
+    centers: NDArray[Any]
+    radii: NDArray[Any]
 
-
-class Effort(NamedTuple):
-    row_count: int
-    ball_count: int
-    clustering_count: int
-    step_count: int
+    def select(self, indices: slice | NDArray[np.integer] | NDArray[np.bool_]) -> "Balls":
+        return Balls(self.centers[indices], self.radii[indices])
 
 
 def choose_normal(
-    rows: Floats, balls: Balls, shares: Floats, effort: Effort, rng: np.random.Generator
+    rows: Floats, balls: Balls, shares: Floats, rng: np.random.Generator
 ) -> tuple[Floats, float]:
     """Return a unit normal, and the one of `shares` of the rows that its lower side should get.
 
     `rows` and `balls` are in random order, and `shares` is symmetric about one half.
     """
-    rows, (centers, radii) = rows[: effort.row_count], (ball[: effort.ball_count] for ball in balls)
+    rows, (centers, radii) = rows[:_MAX_ROW_COUNT], balls.select(slice(_MAX_BALL_COUNT))
     origin, unit = np.median(rows[:255], axis=0), np.median(radii)
     rows, centers = (_rescale(points - origin, unit) for points in (rows, centers))
     radii = np.maximum(_rescale(radii, unit), 1 / _MAX_COORDINATE)
-    normals = _propose_normals(rows, effort.clustering_count, rng)
+    normals = _propose_normals(rows, rng)
     best_cost, best = np.inf, (normals[0], float(shares[0]))
-    for step_size in np.linspace(_INITIAL_STEP_SIZE, 0, effort.step_count + 1).tolist():
+    for step_size in np.linspace(_INITIAL_STEP_SIZE, 0, _STEP_COUNT + 1).tolist():
         row_heights, heights = normals @ rows.T, normals @ centers.T
         offsets, best_shares, costs = _choose_offsets(row_heights, heights, radii, shares)
         if costs.min() < best_cost:
@@ -72,9 +72,9 @@ def _rescale(values: Floats, unit: np.floating) -> Floats:
     return np.clip(values / unit, -_MAX_COORDINATE, _MAX_COORDINATE).astype(np.float32)
 
 
-def _propose_normals(rows: Floats, clustering_count: int, rng: np.random.Generator) -> Floats:
+def _propose_normals(rows: Floats, rng: np.random.Generator) -> Floats:
     rows = rows - rows.mean(axis=0)
-    upper_means, lower_means = rng.choice(rows, (2, clustering_count))
+    upper_means, lower_means = rng.choice(rows, (2, _CLUSTERING_COUNT))
     for _ in range(_CLUSTERING_STEP_COUNT):
         normals = upper_means - lower_means
         offsets = (normals * (upper_means + lower_means) / 2).sum(axis=1, keepdims=True)
