@@ -35,6 +35,7 @@ RELOCATION_COST_RATIO = 1.0
 WRITE_MERGE_MARGIN = 1.25
 # A merged range stays below this share of the write limit, so that it does not split again.
 MERGED_WRITE_SHARE = 0.75
+IDLE_WRITE_SHARE = 0.1
 # The most pieces for which one range requests members or groups at a time.
 MAX_PIECE_COUNT = 4
 # Bounds the search for free capacity around a merge candidate.
@@ -152,6 +153,13 @@ def _can_combine_writes(view: RingView, first: int, second: int) -> bool:
     return write_rate < MERGED_WRITE_SHARE * view.write_limit
 
 
+def _can_shift_rows(view: RingView, first: int, second: int) -> bool:
+    """Return whether no shift can undo a write split. A nearly idle range is no half of one."""
+    rates = [view.records[index].load.write_rate / view.write_limit for index in (first, second)]
+    is_beside_idle = min(rates) < IDLE_WRITE_SHARE and sum(rates) < 1
+    return is_beside_idle or _can_combine_writes(view, first, second)
+
+
 def _find_open_runs(view: RingView, indices: list[int]) -> list[list[int]]:
     """Divide `indices` into runs of consecutive ranges between which rows may shift.
 
@@ -159,7 +167,7 @@ def _find_open_runs(view: RingView, indices: list[int]) -> list[list[int]]:
     """
     runs: list[list[int]] = []
     for index in indices:
-        if not (runs and runs[-1][-1] == index - 1 and _can_combine_writes(view, index - 1, index)):
+        if not (runs and runs[-1][-1] == index - 1 and _can_shift_rows(view, index - 1, index)):
             runs.append([])
         runs[-1].append(index)
     return runs
@@ -272,7 +280,7 @@ def _find_splits(
             if not view.is_idle(index) and size < 2 * FILL_RATIO * view.mean_size:
                 continue  # The shift in progress may suffice.
             neighbours = view.get_neighbours(index)
-            can_shift = all(_can_combine_writes(view, index, neighbour) for neighbour in neighbours)
+            can_shift = all(_can_shift_rows(view, index, neighbour) for neighbour in neighbours)
             for piece_count in range(plan.piece_counts[index], MAX_PIECE_COUNT):
                 excess = size - piece_count * FILL_RATIO * view.mean_size
                 cost = compute_spill_cost(view, index, excess, len(view.sizes))

@@ -139,6 +139,7 @@ def test_distant_capacity_is_reached_by_a_relocation():
 @pytest.mark.parametrize(("size", "is_relocated"), [(116_000, False), (130_000, True)])
 def test_relocation_must_reduce_the_largest_range(size, is_relocated):
     records = build_ring([56_000, 64_000, 68_000, 64_000, 60_000, size])
+    set_load(records, 4, write_rate=15)
     set_load(records, 5, write_rate=80)  # Too many writes for a shift, and too few for a split.
     view = RingView(MANIFEST, {record.group_id: record for record in records})
     assert bool(plan_ranges(view, RangeLimits(6, 6, TRIGGER_RATIO), ()).relocating) == is_relocated
