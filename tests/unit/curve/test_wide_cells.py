@@ -46,7 +46,9 @@ def test_largest_products_do_not_overflow():
     assert Cells(cells).find_cells(vectors.tobytes()).tolist() == [0, 1]
 
 
-@pytest.mark.parametrize(("is_fitted", "expected"), [(False, "e85a2857b5ee0114"), (True, "30a65e4c7f10c67c")])
+@pytest.mark.parametrize(
+    ("is_fitted", "expected"), [(False, "e85a2857b5ee0114"), (True, "30a65e4c7f10c67c")]
+)
 def test_keys_are_the_same_on_every_machine(is_fitted, expected):
     manifest = Manifest(exchange_id="test", dimensions=50)
     if is_fitted:
