@@ -13,7 +13,6 @@ import gc
 import json
 import os
 import random
-import re
 import resource
 import signal
 import time
@@ -45,9 +44,9 @@ async def offer_load(urls, token, rate, duration, is_verbose=False):
     def create_recorder(is_write, due_time):
         def record_response(status, body):
             in_flight.remove(due_time)
-            is_complete = status == 200 and b'"partial":true' not in body[-1000:]
+            is_complete = status == 200 and b'"partial":true' not in body
             if not is_complete:
-                failures[is_write, status, re.sub(rb"[\d.]+", b"N", body[-70:])] += 1
+                failures[is_write, status, body[-70:]] += 1
             samples[is_write].append(
                 (due_time - start_time, time.monotonic() - due_time, is_complete)
             )

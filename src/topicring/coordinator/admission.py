@@ -37,6 +37,8 @@ MAX_COST = 800_000
 # A burst may queue up to MAX_COST. A queue that has not emptied for this long is an overload, in
 # which a long queue would only make every answer late.
 MAX_BURST_DURATION = 0.25
+# It lasts this long after a refusal, so that a queue which empties gets no new burst.
+OVERLOAD_MEMORY = 1.0
 # Such a queue holds only what it drains in this many seconds.
 MAX_SMALL_READ_WAIT = 0.06
 MAX_WAIT = 0.4
@@ -44,6 +46,8 @@ MAX_WAIT = 0.4
 # others stay longer: they take more iterations, and starting further ones would starve the reads.
 HELD_ITERATIONS = 8
 YIELDING_HELD_ITERATIONS = 48
+# A single write occupies every member of a group, which its cost at this peer does not show.
+SINGLE_WRITE_SHED_WEIGHT = 6
 # A client may hold this multiple of what is left of a limit, so one takes 80% and two 44% each.
 CLIENT_SHARE_FACTOR = 4
 
@@ -51,6 +55,9 @@ CLIENT_SHARE_FACTOR = 4
 # spares clients that limit their own concurrency, and a sequential one however slow the machine is.
 SLOW_READ_DURATION = 0.3
 SHEDDING_WINDOW = 10.0
+# Nor does it apply to small reads while they take less than this. Lag alone, which refusals cause
+# too, would leave the CPU idle for part of the time.
+FAST_READ_DURATION = 0.12
 # Peers that share a CPU take few lag samples, so their shed levels can take seconds to rise. The
 # backlog of that time would outlast the leases.
 MAX_BACKLOG_DURATION = 0.4
@@ -63,6 +70,7 @@ SLICE_PAUSE = 0.002
 MIN_PAUSE_INTERVAL = 0.001
 
 _SMALL_READ, _LARGE_READ = RequestClass.SMALL_READ, RequestClass.LARGE_READ
+_SHED_WEIGHTS = 1, 1, SINGLE_WRITE_SHED_WEIGHT, 1  # By class.
 
 
 def estimate_read(row_count: int, additional_cost: int = 0) -> Demand:
@@ -96,6 +104,7 @@ class Admission:
         self._small_read_start_times: dict[Ticket, float] = {}
         self._large_read_start_times: dict[Ticket, float] = {}
         self._shedding_until = -math.inf
+        self._was_read_fast = False  # The last small read that ended under a shed level.
         self._small_read_time = self._resume_time = -math.inf
         self._decay_time = -math.inf
         self._fair_share = math.inf  # Of offered cost, for one flow.
@@ -115,7 +124,7 @@ class Admission:
         queue, is_read = self._queues[request_class], request_class <= _LARGE_READ
         if (flow := queue.flows.get(client)) is None:
             flow = queue.flows[client] = Flow(client)
-        flow.offered_cost += cost
+        flow.offered_cost += cost * _SHED_WEIGHTS[request_class]
         if queue.cost:
             self._check_limits(request_class, flow, cost, now)
         if is_read and self._small_read_start_times:
@@ -123,7 +132,7 @@ class Admission:
         # A large read can be slow by itself, so its age is no reason to refuse a small one.
         if request_class is _LARGE_READ and self._large_read_start_times:
             self._check_backlog(self._large_read_start_times, now)
-        if self.monitor.shed_level and now < self._shedding_until:
+        if self.monitor.shed_level and self._may_shed_request(request_class, now):
             self._check_shed_level(flow, now)
         ticket = queue.add_request(flow, cost, now)
         if request_class is _SMALL_READ:
@@ -143,8 +152,10 @@ class Admission:
             await asyncio.sleep(0)
 
     def release_request(self, ticket: Ticket) -> None:
-        if self._small_read_start_times.pop(ticket, None) is None:
+        if (start_time := self._small_read_start_times.pop(ticket, None)) is None:
             self._large_read_start_times.pop(ticket, None)
+        elif self.monitor.shed_level:
+            self._was_read_fast = self._runtime.get_time() < start_time + FAST_READ_DURATION
         ticket.queue.release_ticket(ticket)
 
     def check_limits(self, client: str, demand: Demand, now: float) -> None:
@@ -164,10 +175,11 @@ class Admission:
 
     def _check_limits(self, request_class: RequestClass, flow: Flow, cost: int, now: float) -> None:
         queue = self._queues[request_class]
-        if now > queue.backlog_start + MAX_BURST_DURATION:
+        if now > queue.backlog_start + MAX_BURST_DURATION or now < queue.overloaded_until:
             max_wait = MAX_SMALL_READ_WAIT if request_class is _SMALL_READ else MAX_WAIT
             limit = max_wait * queue.estimate_drain_rate(now)
             if flow.queued_cost > max(CLIENT_SHARE_FACTOR * (limit - queue.queued_cost), 0):
+                queue.overloaded_until = now + OVERLOAD_MEMORY
                 self._shed_request("this client's share of the queue for such requests is full")
         if flow.cost > CLIENT_SHARE_FACTOR * (MAX_COST - queue.cost - cost):
             self._shed_request("this client has its share of such requests in flight")
@@ -179,6 +191,13 @@ class Admission:
             self.monitor.request_sample()
             if age > MAX_BACKLOG_DURATION and self.monitor.is_lag_severe():
                 self._shed_request("this peer has a backlog of reads, and its event loop lags")
+
+    def _may_shed_request(self, request_class: RequestClass, now: float) -> bool:
+        if request_class is _SMALL_READ and self._was_read_fast:
+            oldest_time = next(iter(self._small_read_start_times.values()), now)
+            if now < oldest_time + FAST_READ_DURATION and not self._queues[_SMALL_READ].queued_cost:
+                return False
+        return now < self._shedding_until
 
     def _check_shed_level(self, flow: Flow, now: float) -> None:
         level, compute_time = self._fair_share_key

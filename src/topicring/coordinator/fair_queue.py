@@ -99,6 +99,7 @@ class FairQueue:
         self.cost = 0  # Queued or running.
         self.queued_cost = 0
         self.backlog_start = math.inf  # Since when requests have been queued without a break.
+        self.overloaded_until = -math.inf
         self._runtime = runtime
         self._get_hold_allowance = get_hold_allowance
         # The cost that has started from the queue, with exponential decay until `_drain_time`.

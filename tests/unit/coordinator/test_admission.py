@@ -8,10 +8,12 @@ from tests.support.admission import LARGE_QUERY, QUERY, hold_request, run_reads
 from tests.support.fake_coordinator import FakeExchange, get_elapsed_time, run_in_virtual_time
 from tests.support.lagging_runtime import LaggingRuntime
 from topicring.coordinator.admission import (
+    FAST_READ_DURATION,
     MAX_BURST_DURATION,
     MAX_COST,
     OFFERED_COST_HALF_LIFE,
     SHEDDING_WINDOW,
+    SLOW_READ_DURATION,
     Admission,
     estimate_read,
     estimate_write,
@@ -51,7 +53,7 @@ def measure_admitted_shares(admission, *flows):
     return [counts[demand, client] / 150 / rate for demand, client, rate in flows]
 
 
-async def run_clients(admission, flows, duration):
+async def run_clients(admission, flows, duration, slowdown=1):
     """Serve open-loop flows of (demand, client, rate) on one core. Return each flow's latencies."""
     core, latencies, tasks = asyncio.Lock(), collections.defaultdict(list), []
 
@@ -63,7 +65,7 @@ async def run_clients(admission, flows, duration):
         ):
             await ticket.wait_for_turn(2.0)
             async with core:
-                await asyncio.sleep(demand[1] / 1e6)
+                await asyncio.sleep(slowdown * demand[1] / 1e6)
             latencies[demand, client].append(get_elapsed_time() - start_time)
 
     async def send_requests(demand, client, rate):
@@ -120,6 +122,16 @@ async def test_lasting_overload_keeps_the_queue_short():
 
 
 @run_in_virtual_time
+async def test_queue_of_a_slow_peer_is_as_short_in_time():
+    admission = create_admission()
+    for queue in admission._queues:
+        queue._get_hold_allowance = lambda: 0.1  # As the lag of such a peer would.
+    [latencies] = await run_clients(admission, [(QUERY, "a", 1000)], duration=4, slowdown=5)
+    assert max(latencies[len(latencies) // 2 :]) < 0.12
+    assert len(latencies) * 5 * QUERY[1] / 1e6 > 4
+
+
+@run_in_virtual_time
 async def test_requests_that_wait_for_other_peers_leave_the_window():
     admission = create_admission()
     with contextlib.ExitStack() as stack:
@@ -134,11 +146,25 @@ async def test_requests_that_wait_for_other_peers_leave_the_window():
 @run_in_virtual_time
 async def test_shed_level_refuses_its_share_from_the_flows_that_offer_most():
     admission = create_admission(shed_level=192)
-    await run_reads(admission)
-    flows = (QUERY, "a", 1), (QUERY, "b", 15), (WRITE, "a", 1), (WRITE, "c", 19)
-    assert measure_admitted_shares(admission, *flows) == pytest.approx([1, 0.2, 1, 0.2], abs=0.05)
+    # A write weighs about as much as 5 queries.
+    flows = (QUERY, "a", 1), (QUERY, "b", 70), (WRITE, "a", 1), (WRITE, "c", 15)
+    with hold_request(admission):
+        await asyncio.sleep(2 * SLOW_READ_DURATION)
+        shares = measure_admitted_shares(admission, *flows)
+    assert shares == pytest.approx([1, 0.2, 1, 0.2], abs=0.05)
     await asyncio.sleep(1.1 * SHEDDING_WINDOW)
     assert measure_admitted_shares(admission, *flows) == [1] * 4
+
+
+@run_in_virtual_time
+async def test_small_reads_are_not_shed_while_they_are_fast():
+    admission = create_admission(shed_level=128)
+    await run_reads(admission)
+    flows = (QUERY, "a", 10), (LARGE_QUERY, "a", 1)
+    assert measure_admitted_shares(admission, *flows) == pytest.approx([1, 0.5], abs=0.1)
+    with hold_request(admission):
+        await asyncio.sleep(FAST_READ_DURATION)
+        assert measure_admitted_shares(admission, *flows) == pytest.approx([0.5, 0.5], abs=0.1)
 
 
 @run_in_virtual_time

@@ -118,10 +118,10 @@ def test_repeated_head_skips_the_parser_and_changes_no_response(server, monkeypa
         (build_request(b'{"k": 0}', path=path), 400, False),
         (build_request(b" " * 70_000 + BODY, path=path)[:-1], None, True),
         (b"}", 200, True),
-        (build_request(path=path), 200, True),
+        (build_request(path=path), 200, False),
         (build_request(path=path) + build_request(b"{}", path=path)[:-1], 200, True),
         (b"}", 400, True),
-        (build_request(path=path), 200, True),
+        (build_request(path=path), 200, False),
         (build_request(path="/v1/query?timeout_ms=0"), 400, True),
         (build_request(headers="Content-Encoding: gzip\r\n", path=path), 415, True),
     ]

@@ -1,12 +1,10 @@
 import time
 
-from tests.support.open_bugs import mark_open_bug
 from topicring.coordinator.admission import Admission
 from topicring.model.errors import OverloadedError
 from topicring.server.http import connections
 
 
-@mark_open_bug("a backlog of refusals ignores their deadlines")
 def test_refusal_behind_a_backlog_arrives_near_its_deadline(server, monkeypatch):
     def refuse_request(*_):
         raise OverloadedError("full")
@@ -16,4 +14,4 @@ def test_refusal_behind_a_backlog_arrives_near_its_deadline(server, monkeypatch)
     start_time = time.monotonic()
     response = server.send_request("GET", "/v1/descriptors?timeout_ms=100")
     assert response.status == 429
-    assert time.monotonic() - start_time < 0.15, "open bug"
+    assert time.monotonic() - start_time < 0.15

@@ -5,6 +5,8 @@ few stalled clients would lock everyone else out. See journal/http-server.md.
 """
 
 import asyncio
+import heapq
+import itertools
 import math
 from collections import OrderedDict, deque
 from collections.abc import Callable
@@ -42,11 +44,13 @@ BODY_CHUNK_BYTES = 64 << 10
 # A client that ignores Retry-After resends as soon as it is refused. With thousands of connections,
 # it would make each loop iteration, and so each step of every other request, take 50 ms or more.
 MAX_REFUSALS_PER_ITERATION = 32
-MAX_REFUSAL_DELAY = 0.25  # An older one is sent beyond that limit.
+MAX_REFUSAL_DELAY = 0.25  # Or half of its timeout. An older one is sent beyond that limit.
+# A client that keeps its rate opens a connection for each held one, which costs more than refusals.
+REFUSALS_PER_NEW_CONNECTION = 16
 
 
 class _KnownHead(msgspec.Struct):
-    """The head of a connection's last request. A client usually repeats it with another length."""
+    """The head of a connection's last query. A client usually repeats it with another length."""
 
     template: bytes
     request: Request
@@ -71,7 +75,8 @@ class Connection(asyncio.Protocol):
         self._unparsed = b""
         self._last_bytes = b""  # The end of the input so far.
         self._sole_input = b""  # While it is parsed: input that found the connection idle.
-        self._known_head: _KnownHead | None = None  # Only while all input has been parsed.
+        self._known_head: _KnownHead | None = None
+        self._may_skip_parser = False  # All input has been parsed, and the client is reading.
         self._has_backlog = False  # Input has waited since reading paused for an earlier request.
         self._request: Request | None = None  # Started, and not yet answered.
         self._idle_since = self._loop.time()
@@ -185,7 +190,7 @@ class Connection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         if self._is_closing:
             return
-        if (known := self._known_head) is not None and self._request is None:
+        if self._may_skip_parser and self._request is None and (known := self._known_head):
             head, _, body = data.partition(HEAD_END)
             if body and head == known.template % len(body):
                 self._request, start_request = known.request, known.start_request
@@ -198,10 +203,11 @@ class Connection(asyncio.Protocol):
             self._parser.input_time = self._manager.stall_clock.get_input_time()
         if self._request is None and self._is_input_parsed():
             self._sole_input = data
-        self._known_head, self._last_bytes = None, data[-5:]
+        self._may_skip_parser, self._last_bytes = False, data[-5:]
         self._unparsed += data
         self._advance_requests()
         self._sole_input = b""
+        self._may_skip_parser = self._stall_timer is None and self._is_input_parsed()
 
     def eof_received(self) -> bool:
         """A client that has only ended its input gets its responses."""
@@ -213,7 +219,7 @@ class Connection(asyncio.Protocol):
         return True
 
     def pause_writing(self) -> None:
-        self._known_head = None  # The next request must wait until the client reads.
+        self._may_skip_parser = False  # The next request must wait until the client reads.
         self._check_progress(None)
 
     def resume_writing(self) -> None:
@@ -389,7 +395,9 @@ class ConnectionManager:
         self.connections: OrderedDict[Connection, None] = OrderedDict()  # By last use.
         self.stall_clock = StallClock(self.loop)
         self._handle_request = handle_request
-        self._refusals: deque[tuple[float, Connection, Request, Response]] = deque()
+        self._refusals: list[tuple[float, int, Connection, Request, Response]] = []  # A heap.
+        self._refusal_numbers = itertools.count()
+        self._refusal_credit = 0  # For the next iteration, beyond its limit.
         self._deferred_connections: deque[Connection] = deque()
         self._connection_removed = Signal()
 
@@ -398,6 +406,8 @@ class ConnectionManager:
 
     def add_connection(self, connection: Connection) -> None:
         self.connections[connection] = None
+        if self._refusals:
+            self._refusal_credit += REFUSALS_PER_NEW_CONNECTION
         limit = limit_connection_count(MAX_CONNECTIONS, CONNECTION_DESCRIPTOR_SHARE)
         if len(self.connections) > limit:
             # If a request is in progress on every other connection, this is the new one.
@@ -419,11 +429,13 @@ class ConnectionManager:
         self._deferred_connections.append(connection)
 
     def schedule_refusal(
-        self, connection: Connection, request: Request, response: Response
+        self, connection: Connection, request: Request, response: Response, timeout: float
     ) -> None:
         if not self._refusals:
             self.loop.call_soon(self._send_refusals)
-        self._refusals.append((self.loop.time(), connection, request, response))
+        due_time = self.loop.time() + min(MAX_REFUSAL_DELAY, timeout / 2)
+        refusal = due_time, next(self._refusal_numbers), connection, request, response
+        heapq.heappush(self._refusals, refusal)
 
     async def shutdown(self, timeout: float) -> None:
         """Give the requests in progress `timeout` to finish, then abort their connections."""
@@ -444,9 +456,10 @@ class ConnectionManager:
             connection.resume_parsing()
 
     def _send_refusals(self) -> None:
-        refusals, count, cutoff_time = self._refusals, 0, self.loop.time() - MAX_REFUSAL_DELAY
-        while refusals and (count < MAX_REFUSALS_PER_ITERATION or refusals[0][0] < cutoff_time):
-            Connection.send_response(*refusals.popleft()[1:])
+        refusals, now = self._refusals, self.loop.time()
+        count, self._refusal_credit = -self._refusal_credit, 0
+        while refusals and (count < MAX_REFUSALS_PER_ITERATION or refusals[0][0] < now):
+            Connection.send_response(*heapq.heappop(refusals)[2:])
             count += 1
         if refusals:
             self.loop.call_soon(self._send_refusals)

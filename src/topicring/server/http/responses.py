@@ -85,11 +85,19 @@ def _format_fields(
 
 
 def build_error_response(error: TopicringError) -> Response:
-    headers = _JSON_HEADERS
     if isinstance(error, OverloadedError):
-        headers += (("Retry-After", str(RETRY_AFTER_SECONDS)),)
-    elif isinstance(error, UnauthenticatedError):
+        return _build_refusal(str(error), error.reason)
+    headers = _JSON_HEADERS
+    if isinstance(error, UnauthenticatedError):
         headers += (("WWW-Authenticate", "Bearer"),)
+    return Response(encode_json(ErrorResponse(describe_error(error))), error.http_status, headers)
+
+
+@functools.lru_cache(maxsize=16)
+def _build_refusal(message: str, reason: str | None) -> Response:
+    """Cached, because an overloaded peer sends the same few many thousand times a second."""
+    error = OverloadedError(message, reason=reason)
+    headers = (*_JSON_HEADERS, ("Retry-After", str(RETRY_AFTER_SECONDS)))
     return Response(encode_json(ErrorResponse(describe_error(error))), error.http_status, headers)
 
 

@@ -158,31 +158,35 @@ class HttpServer:
         try:
             if len(body) > operation.max_body_bytes or not operation.request_type:
                 _check_body(operation, body)
-            # It may have waited in the socket while this process was paused or saturated.
-            if call.request_id:
-                call.timeout -= call.connection.measure_request_age(call.request)
-            elif self._overload.recent_lag > TARGET_LAG and self._overload.is_lagging():
-                call.timeout -= measure_receive_age(call.connection.transport)
-                if call.timeout <= 0 and operation.estimate_demand:
-                    raise OverloadedError(
-                        "the request's timeout passed before this peer could read it"
-                    )
-            call.deadline = now + call.timeout
             if operation.estimate_demand:
-                decode_body, try_start = operation.decode_body, operation.try_start
+                decode_body = operation.decode_body
                 if decode_body is None or (demand := decode_body(call)) is None:
                     demand = operation.estimate_demand(len(body), body, call.parameters)
-                ticket = call.ticket = self._admission.admit_request(call.client, demand, now)
-                if try_start and not ticket.is_queued and try_start(call, self._finish_call):
-                    return
+                call.ticket = self._admission.admit_request(call.client, demand, now)
+            if call.request_id or self._overload.recent_lag > TARGET_LAG:
+                self._subtract_socket_wait(call)
+            call.deadline, ticket, try_start = now + call.timeout, call.ticket, operation.try_start
+            if try_start and ticket and not ticket.is_queued and try_start(call, self._finish_call):
+                return
         except OverloadedError as error:
             response = self._prepare_response(call, error)
             self._record_response(call, response)
-            self._connections.schedule_refusal(call.connection, call.request, response)
+            self._connections.schedule_refusal(
+                call.connection, call.request, response, call.timeout
+            )
         except Exception as error:
             self._finish_call(call, error)
         else:
             self._tasks.spawn(self._run_call(call))
+
+    def _subtract_socket_wait(self, call: RoutedRequest) -> None:
+        """A request may have waited in its socket while this process was paused or saturated."""
+        if call.request_id:
+            call.timeout -= call.connection.measure_request_age(call.request)
+        elif self._overload.is_lagging():
+            call.timeout -= measure_receive_age(call.connection.transport)
+            if call.timeout <= 0 and call.ticket is not None:
+                raise OverloadedError("the request's timeout passed before this peer could read it")
 
     def _read_head(self, call: RoutedRequest) -> None:
         operation, request = call.operation, call.request
