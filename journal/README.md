@@ -31,6 +31,8 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Limits for each publisher](quotas.md)
 - [A single-row write above the log](single-row-writes.md)
 - [Deletion by source](source-deletion.md)
+- [Admitting writes by time](write-congestion.md)
+- [Fewer appends: batching, compression and standby members](write-batching.md)
 - [The CPU cost of a single write](write-cost.md)
 - [Write stalls beside one faulty machine](write-stalls.md)
 

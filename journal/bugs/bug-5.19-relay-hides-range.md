@@ -9,8 +9,8 @@ each failed target instead was rejected, because all those handshakes would star
 
 **Cost.** Two dead members can make a healthy relay be skipped, which adds a hop.
 
-**Not changed.** A batch that is already on a slow relay's link stays there until its call times out. In the simulator, a batch of 400 KB through a follower
-with a downlink of 20 KB/s failed at its timeout of 10 s, and took 1 s when another follower was the slow one. An expected failure shows it.
+**[Fixed later](../write-congestion.md#known-issues).** A batch that is already on a slow relay's link stays there until its call times out. In the simulator, a batch of 400 KB through a follower
+with a downlink of 20 KB/s failed at its timeout of 10 s, and took 1 s when another follower was the slow one.
 Abandoning the call once the range's record shows the relay as impaired was tried, and changed nothing: its small appends stay timely, so its leader finds it healthy.
 The sender cannot tell the relay's slow downlink from its own slow uplink, on which a second copy would make both late.
 

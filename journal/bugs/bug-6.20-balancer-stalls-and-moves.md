@@ -25,9 +25,8 @@ whose leader changes meanwhile, still merges after 15 s.
 
 **Tests.** `tests/simulation/test_unneeded_moves.py`.
 
-## Uneven traffic moves learners far below a group's capacity: open
+## Uneven traffic moves learners far below a group's capacity: [fixed later](../write-congestion.md#known-issues)
 
 **A failed attempt.** A group requested learners only above an absolute rate for each member. At 100 searches a second, the test below passed, but both tests of a
 flash crowd failed: the busiest member stayed at 2.7 times the mean, and hot groups kept 5 members. At 45, all three failed. Those tests require a move at about
 24 searches a second for each member, and this one forbids it at 50, so no threshold satisfies both. It was never shown that the moves caused the refusals.
-`test_query_rate_far_below_the_capacity_of_a_group_moves_no_learner` is expected to fail.

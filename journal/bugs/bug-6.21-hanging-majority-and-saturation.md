@@ -26,8 +26,7 @@ The run with 882 peers on 14 hosts was not repeated.
 A second attempt pinned 4 of 12 real peers to one core and 8 to another, under writes for 150 s. With 40 busy loops on the first core, and
 on both, the voters were the same in all 51 samples, and no write failed. Each is one run.
 
-**Open.** A voter that is late for 60 s is replaced if the leader's host has spare CPU, even if its own is only saturated. An expected failure in
-`test_health.py` shows it.
+**[Fixed later](../write-congestion.md#known-issues).** A voter that was late for 60 s was replaced if the leader's host had spare CPU, even if its own was only saturated.
 
 **A failed attempt.** A member reported a lack of spare CPU as lag, and a late voter with that report never counted as failed. That test passed, and so did the other
 tests of health. But a voter that is neither healthy nor failed reserves a learner. In a simulated group of 6, another voter's `leave` had not ended after 300 s,

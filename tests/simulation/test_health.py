@@ -7,7 +7,6 @@ from unittest import mock
 
 import pytest
 
-from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.health_steps import (
     MAX_STALL,
     get_impairment,
@@ -375,7 +374,6 @@ def test_learner_that_dies_after_the_voters_of_its_host_is_not_promoted(delay):
     run_script(run_steps, (9,), peers_per_host=3)
 
 
-@mark_open_bug("only the saturation of the leader's host excuses late appends")
 @define_script_test(7)
 async def test_late_voter_stays_while_only_its_own_host_is_saturated(controller):
     voters = _, writer, late, *_ = get_voters(controller)
@@ -386,4 +384,29 @@ async def test_late_voter_stays_while_only_its_own_host_is_saturated(controller)
     ):
         async with limit_write_stall(controller, writer):
             await asyncio.sleep(1.5 * SLOW_APPENDS_FAILED_AFTER)
-        assert get_voters(controller) == voters, "open bug"
+        assert get_voters(controller) == voters
+
+
+@pytest.mark.parametrize("event", ["crash", "leave", "saturation"])
+def test_saturated_voter_is_replaced_once_another_voter_is_not_healthy(event):
+    async def run_steps(controller):
+        _, writer, late, other, _ = get_voters(controller)
+        await asyncio.sleep(5)
+        with contextlib.ExitStack() as stack:
+            for node in (late, other) if event == "saturation" else (late,):
+                stack.enter_context(
+                    mock.patch.object(node.peer.runtime, "get_spare_cpu_time", float)
+                )
+                stack.enter_context(controller.degrade_interface(node.host, extra_delay=0.3))
+            async with limit_write_stall(controller, writer):
+                await asyncio.sleep(1.2 * SLOW_APPENDS_FAILED_AFTER)
+                if event == "crash":
+                    other.kill()
+                elif event == "leave":
+                    await asyncio.wait_for(other.leave(), 30)
+                await asyncio.sleep(15)
+            assert late not in get_voters(controller)
+        if event == "crash":
+            other.start()
+
+    run_script(run_steps, (8,))

@@ -38,8 +38,9 @@ STOP_MARGIN = 2
 SURGE_MOVES_PER_RANGE = 0.12
 LOAD_MOVES_PER_RANGE = 0.03
 MIN_MOVE_LIMIT = 4
-# A mean of fewer queries a second per peer counts as this many, so that noise moves no learner.
-MIN_MEAN_QUERY_RATE = 4.0
+# A mean of fewer searches a second per peer counts as this many. They take a few percent of a core,
+# which no move is worth.
+MIN_MEAN_QUERY_RATE = 40.0
 # Each member adds to its leader's cost of a write, and the leader of a large group is its busiest
 # peer. So queries enlarge a group beyond MAX_GROUP_SIZE only above this rate per member.
 MAX_MEMBER_QUERY_RATE = 250.0

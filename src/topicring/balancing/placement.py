@@ -1,5 +1,6 @@
 """Which members of one group vote, and which of them move to another group. Pure."""
 
+import dataclasses
 import itertools
 import operator
 from collections import Counter
@@ -52,6 +53,7 @@ class MemberState:
     is_on_probation: bool = False
     avoids_leading: bool = False
     is_lagging: bool = False
+    is_tolerated: bool = False  # See `tolerate_saturated_voter`.
 
     @property
     def is_reachable(self) -> bool:
@@ -76,7 +78,8 @@ class MemberState:
     def has_failed(self) -> bool:
         is_late = self.impairment is Impairment.SLOW_APPENDS
         max_duration = SLOW_APPENDS_FAILED_AFTER if is_late else FAILED_AFTER
-        return not self.is_reachable or self.impaired_duration >= max_duration
+        is_overdue = self.impaired_duration >= max_duration and not self.is_tolerated
+        return not self.is_reachable or is_overdue
 
     @property
     def is_absent(self) -> bool:
@@ -92,6 +95,21 @@ class MemberState:
 class Replacement(NamedTuple):
     demoted: Member | None
     promoted: Member | None
+
+
+def tolerate_saturated_voter(states: list[MemberState]) -> list[MemberState]:
+    """Let a voter that is late for lack of CPU stay, while all 4 others are healthy and staying.
+
+    It still syncs every entry and delays none, whereas its replacement would add load.
+    """
+    voters = [state for state in states if state.member.is_voter]
+    suspects = [state for state in voters if state.is_leaving or not state.is_healthy]
+    if len(voters) < VOTER_COUNT or len(suspects) != 1:
+        return states
+    [voter] = suspects
+    if not (voter.is_lagging and voter.impairment is Impairment.SLOW_APPENDS):
+        return states
+    return [dataclasses.replace(each, is_tolerated=each is voter) for each in states]
 
 
 def plan_members(

@@ -36,6 +36,7 @@ LEADER_IMPAIRMENT_DURATION = 600.0
 WARNING_DELAY = 2.0
 WARNING_PERIOD = 3600.0
 LAG_CHECK_PERIOD = 5.0
+SATURATED_SPARE_CPU = 0.25  # See `measure_spare_cpu`.
 # From this mean lateness of timers, a lack of CPU explains delays as well as the network does.
 BUSY_LAG = 0.02
 
@@ -94,7 +95,10 @@ class HealthMonitor:
         log = self._log
         while True:
             observed = log.term, log.impairment
-            is_lagging = await measure_lag(self._runtime) > BUSY_LAG
+            report = await measure_cpu(self._runtime)
+            # The kernel wakes a timer promptly even on a full host, so lag alone does not show one.
+            is_saturated = log.impairment is not None and report.spare_cpu < SATURATED_SPARE_CPU
+            is_lagging = report.lag > BUSY_LAG or is_saturated
             log.report_lag(is_lagging)
             if is_lagging:
                 await asyncio.sleep(LAG_CHECK_PERIOD)

@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.builders import build_interval, build_map, build_member, build_record
-from tests.support.open_bugs import mark_open_bug
 from topicring.balancing.balancer import (
     SHIFT_WINDOW,
     Balancer,
@@ -313,12 +312,11 @@ def test_queries_limit_the_handoffs_of_the_whole_ring(query_rate, expected_count
     assert len(collect_actions(records)) == expected_count - 1
 
 
-@mark_open_bug("the thresholds for queries are relative to the ring's mean")
 def test_query_rate_far_below_the_capacity_of_a_group_moves_no_learner():
     records = build_ring([10_000] * 20, [5, 6] * 10)
     for index in range(len(records)):
         set_load(records, index, query_rate=60.0 if index else 250.0)
-    assert collect_actions(records) == {}, "open bug"
+    assert collect_actions(records) == {}
 
 
 def build_regional_ring(region_counts):

@@ -58,7 +58,7 @@ def test_ordinary_query_skew_moves_no_learners():
     load_rows(model, 3_000_000)
     model.action_counts.clear()
     rates = {
-        group.interval: (40 if index % 4 == 0 else 15) * min(10, len(group.members))
+        group.interval: (400 if index % 4 == 0 else 150) * min(10, len(group.members))
         for index, group in enumerate(model.ranges)
     }
     model.workload.compute_query_rate = lambda interval, _: rates[interval]
@@ -77,7 +77,7 @@ def test_flash_crowd_moves_only_learners():
     model = build_model(160, group_size=8)
     load_rows(model, 1_500_000)
     model.action_counts.clear()
-    model.workload.query_rate, model.workload.hot_topic = 500, 50
+    model.workload.query_rate, model.workload.hot_topic = 5000, 50
     imbalance = model.compute_query_imbalance()
     assert model.run_until_stable() < 60
     assert model.compute_query_imbalance() < 2 < imbalance
@@ -93,12 +93,12 @@ def test_flash_crowd_moves_only_learners():
 
 def test_flash_crowd_shares_scarce_learners_evenly(loaded_model):
     workload, ranges = loaded_model.workload, loaded_model.ranges
-    workload.query_rate, workload.hot_topic = 400, 50
+    workload.query_rate, workload.hot_topic = 4000, 50
     assert loaded_model.run_until_stable() < 60
     hot = [
         ring_range
         for ring_range in ranges
-        if workload.compute_query_rate(ring_range.interval, len(ranges)) > 120
+        if workload.compute_query_rate(ring_range.interval, len(ranges)) > 1200
     ]
     counts = [len(group.members) for group in hot]
     assert min(counts) >= 10 or all(

@@ -16,6 +16,7 @@ from topicring.balancing.placement import (
     list_successors,
     needs_split_preparation,
     plan_members,
+    tolerate_saturated_voter,
 )
 from topicring.balancing.view import compute_group_size, compute_member_limit
 from topicring.curve.interval import KEY_SPACE
@@ -118,7 +119,7 @@ class Reconfigurator:
                 is_lagging=health.is_lagging,
             )
             states.append(state)
-        return states
+        return tolerate_saturated_voter(states)
 
     async def admit_member(self, request: JoinRequest) -> Configuration:
         member = request.member

@@ -12,7 +12,7 @@ import statistics
 from dataclasses import replace
 
 from topicring.balancing.placement import MemberState, list_successors
-from topicring.health.member_health import BUSY_LAG, HealthMonitor
+from topicring.health.member_health import BUSY_LAG, SATURATED_SPARE_CPU, HealthMonitor
 from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.model.impairment import Impairment
 from topicring.model.ring import COPY_COUNT, VOTER_COUNT, MemberId
@@ -50,8 +50,7 @@ VOTER_LAG_RATIO = 5
 # Lag does not show that by itself: the kernel wakes a mostly idle voter promptly on a full host.
 # So a host needs this much spare CPU (see `Runtime.get_spare_cpu_time`) to be a better leader's.
 MIN_SUCCESSOR_SPARE_CPU = 0.5
-# A leader whose host has less blames no member for late appends, for the given time.
-SATURATED_SPARE_CPU = 0.25
+# A leader whose host is saturated blames no member for late appends, for this long.
 SATURATION_DURATION = 10.0
 SATURATION_CHECK_PERIOD = 1.0
 LAG_CALL_TIMEOUT = 3.0

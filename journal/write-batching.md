@@ -1,0 +1,1 @@
+# Fewer appends: batching, compression and standby members
