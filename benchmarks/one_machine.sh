@@ -11,16 +11,22 @@
 #     options    Filters and batches, by benchmarks/query_options.py. It takes under 2 minutes.
 #     churn      20 minutes of peak load with 50% churn an hour, then the count of demotions and
 #                handovers by cause. It needs TIME_LIMIT=2400.
+#     harvest    HARVEST_SECONDS (300) of peak load with that churn, and 5,000 changed realistic rows
+#                a second from 5 publishers. It needs TIME_LIMIT=1500.
+#     parts      One stage each of only the queries, the single writes and the harvest.
 #     restart    Stop and start all peers, then query at once.
 #
 # PROFILE selects the data, and SAMPLE_SIZE fits the grid to that many other vectors of it.
 # It measures the .venv of the working directory, so run one copy in two checkouts alternately to
 # compare them. It needs jq. The defaults need 32 cores, 90 GiB of memory and 60 GB in TMPDIR.
+# With other PEERS, the rates and the harvest's sources are in proportion. BENCH_COMMAND may name
+# another checkout's `topicring`, so that one load generator measures both.
 # A run takes 7 to 10 minutes. TIME_LIMIT is the timeout, in seconds, of all steps but the cleanup.
 # OUTPUT_DIRECTORY, if set, receives the reports and the peers' logs.
 set -u
 : "${PEERS:=1000}" "${DESCRIPTORS:=12500000}" "${PROFILE:=topics}" "${SAMPLE_SIZE:=0}"
-: "${TIME_LIMIT:=780}"
+: "${TIME_LIMIT:=780}" "${HARVEST_SECONDS:=300}" "${GROUP_SIZE:=auto}"
+query_rate=$((3 * PEERS)) write_rate=$((PEERS / 2))
 (($#)) || set -- peak queries hot
 topicring=.venv/bin/topicring
 dir=$(mktemp -d -p "${TMPDIR:-/var/tmp}") || exit
@@ -50,7 +56,9 @@ for index, vector in enumerate(generate_vectors(sys.argv[1], int(sys.argv[2]), 1
 # Usage: run_command TIMEOUT ARGUMENTS...
 run_command() {
   local left=$((TIME_LIMIT - SECONDS))
-  ((left > 0)) && timeout -k 5 $(($1 < left ? $1 : left)) $topicring "${@:2}" &>"$dir/log" && return
+  local command=$topicring
+  [[ $2 != bench ]] || command=${BENCH_COMMAND:-$topicring}
+  ((left > 0)) && timeout -k 5 $(($1 < left ? $1 : left)) $command "${@:2}" &>"$dir/log" && return
   echo "FAILED with $? at $SECONDS s: $(tail -c 200 "$dir/log")"
   exit_code=1
   return 1
@@ -72,8 +80,10 @@ print_report() {
 # Usage: run_stages NAME QUERY_RATES OPTIONS... cpu_ms is per query, above the idle CPU after the load.
 run_stages() {
   run_bench "$1" "${stage_timeout:-180}" --load never --settle-time 0 --settle-timeout 5 \
-    --idle-duration 0 --warmup 5 --duration 15 --check 500 --write-rate 500 --query-rate "${@:2}"
+    --idle-duration 0 --warmup 5 --duration 15 --check 500 --write-rate $write_rate \
+    --query-rate "${@:2}"
   print_report "$1" '.stages[]' '\(.query_rate)/s p50/p99=\(.query_p50_ms|r)/\(.query_p99_ms|r)
+    worst_p99=\(.worst_10_s_p99_ms|r) harvest=\(.harvest_rate // 0|round)/\(.harvest_batch_p99_ms // 0|round)
     miss%=\(.query_miss_percent|r) write=\(.write_p99_ms|r)/\(.write_misses|add // 0)
     cores=\(.cpu_cores|r) cpu_ms=\((.cpu_cores - $load[0].summary.idle_cpu_cores) * 1000 * $duration
       / ([.query_count - (.query_misses|add // 0), 1]|max)|r)
@@ -83,13 +93,23 @@ run_stages() {
     wrong=\(.wrong_results + .stale_results + .lost_results + .duplicated_results)'
 }
 
+# Usage: list_harvest_options SOURCES_PER_PEER
+list_harvest_options() {
+  echo --harvest-rate $((5 * PEERS)) --harvest-sources $(($1 * PEERS))
+  for index in 1 2 3 4 5; do
+    echo --harvest-token "$($topicring issue-token --exchange-dir "$dir/ring/exchange" \
+      --publisher "harvest-$index" --write-rate 0 2>/dev/null)"
+  done
+}
+
+# Usage: run_churn NAME SECONDS OPTIONS...
 # Each demotion is labelled with the peer's churn event, or as `running` if it had none.
 run_churn() {
-  local duration=1200 stage_timeout=1500 start_time
+  local duration=$2 stage_timeout=$(($2 + 400)) start_time
   start_time=$(date -u +%FT%T)
   .venv/bin/python -m tests.faults churn --data-dir "$dir/ring" --share 0.0167 \
-    --duration $duration >"$dir/churn.jsonl" &
-  run_stages churn 3000 --duration $duration
+    --duration "$duration" >"$dir/churn.jsonl" &
+  run_stages "$1" $query_rate --duration "$duration" "${@:3}"
   wait $! || exit_code=1
   jq -r '.event + if .error then " failed" else "" end' "$dir/churn.jsonl" | sort | uniq -c
   jq -r '.peers[].log_file' "$dir/ring/cluster.json" |
@@ -116,7 +136,7 @@ if ((SAMPLE_SIZE)); then
   write_sample || exit
   manifest_options+=(--sample "$dir/sample.jsonl")
 fi
-start_cluster start --peers "$PEERS" "${manifest_options[@]}"
+start_cluster start --peers "$PEERS" --group-size "$GROUP_SIZE" "${manifest_options[@]}"
 run_bench load 400 --batch-size 10000 --settle-time 30 --settle-timeout 150 --duration 0 || exit
 print_report load .summary "t=$SECONDS"' rate=\(.load_rate // 0|round)
   with_rebalancing=\(.load_rate_with_rebalancing // 0|round) ranges=\(.range_count)
@@ -124,14 +144,20 @@ print_report load .summary "t=$SECONDS"' rate=\(.load_rate // 0|round)
 for step; do
   ((SECONDS < TIME_LIMIT)) || exit 1
   case $step in
-    peak) run_stages peak 3000,3000,3000 ;;
-    queries) run_stages queries 3000,3000 --write-rate 0 ;;
-    hot) run_stages hot 3000 --hot-share 0.3 --warmup 10 ;;
+    peak) run_stages peak $query_rate,$query_rate,$query_rate ;;
+    queries) run_stages queries $query_rate,$query_rate --write-rate 0 ;;
+    hot) run_stages hot $query_rate --hot-share 0.3 --warmup 10 ;;
     options)
       timeout 180 .venv/bin/python "$(dirname "$0")/query_options.py" "$dir/ring/cluster.json" \
         --descriptors "$DESCRIPTORS" --profile "$PROFILE" || exit_code=1
       ;;
-    churn) run_churn ;;
+    churn) run_churn churn 1200 ;;
+    harvest) run_churn harvest "$HARVEST_SECONDS" $(list_harvest_options 500) ;;
+    parts)
+      run_stages queries $query_rate --write-rate 0
+      run_stages writes 10
+      run_stages harvest-only 10 --write-rate 0 $(list_harvest_options 100)
+      ;;
     restart)
       run_command 90 cluster down --data-dir "$dir/ring" || exit
       start_cluster restart
