@@ -57,7 +57,7 @@ causes the stop: the records of a burst expire together. A rate in proportion to
 ## One check
 
 A run's index gives each key's outcome, digest, issue time and log index, and the pending entries form a temporary run. `late_writes.py` reads that once and applies three
-rules. It replaces 359 lines in three modules, and the indexes of markers and digests in the history, with about 210. Two rules changed:
+rules. It replaces 359 lines in three modules, and the indexes of markers and digests in the history, with about 200. Two rules changed:
 
 - An overdue registration is refused if *any* later registration has other content. It was accepted if the latest one was equal, which changed nothing.
 - A repeat of a registration no longer counts as a change for a deletion by source, because it adds no record. It changes no descriptor either.
