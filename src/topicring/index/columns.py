@@ -111,13 +111,28 @@ def create_columns(arrays: HotArrays, states: Bytes, live_count: NDArray[np.int6
     return columns
 
 
-# A typed list's own methods are not cached on disk, and would compile in every process.
+class ColumnsList(structref.StructRefProxy):  # type: ignore[misc]
+    """The columns of several segments. Passing the typed list itself would call into Python."""
+
+    items: list[Columns]
+
+
+@structref.register
+class _ColumnsListType(types.StructRef):  # type: ignore[misc]
+    pass
+
+
+structref.define_boxing(_ColumnsListType, ColumnsList)
+_COLUMNS_LIST_TYPE = _ColumnsListType([("items", types.ListType(COLUMNS_TYPE))])
+
+
 @compile_kernel()
-def create_columns_list() -> list[Columns]:
-    segments: list[Columns] = List.empty_list(COLUMNS_TYPE)
+def create_columns_list() -> ColumnsList:
+    segments: ColumnsList = structref.new(_COLUMNS_LIST_TYPE)
+    segments.items = List.empty_list(COLUMNS_TYPE)
     return segments
 
 
 @compile_kernel()
-def append_columns(segments: list[Columns], columns: Columns) -> None:
-    segments.append(columns)
+def append_columns(segments: ColumnsList, columns: Columns) -> None:
+    segments.items.append(columns)

@@ -11,7 +11,7 @@ import numpy as np
 
 from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import bind_on_first_call, compile_kernel
-from topicring.index.columns import KEY_WORDS, MAX_INLINE_BYTES, Columns
+from topicring.index.columns import KEY_WORDS, MAX_INLINE_BYTES, ColumnsList
 from topicring.index.keys import swap_bytes
 from topicring.index.records import copy_head
 from topicring.index.search.searcher import HIT_DTYPE
@@ -108,8 +108,9 @@ def find_payload(encoded: Bytes, offset: int) -> tuple[int, int]:
 
 @bind_on_first_call
 @compile_kernel()
-def encode_hits(segments: list[Columns], hit_data: bytes) -> tuple[bytes, bytes]:
+def encode_hits(segment_list: ColumnsList, hit_data: bytes) -> tuple[bytes, bytes]:
     """Return the encoded hits with zeros for each cold payload, and a `_GAP` for each of those."""
+    segments = segment_list.items
     hits, byte_count = np.frombuffer(hit_data, HIT_DTYPE), LIST_HEADER_BYTES
     gaps, gap_count = np.empty((len(hits), _GAP_FIELD_COUNT), np.int64), 0
     for index, hit in enumerate(hits):  # These cache misses overlap.

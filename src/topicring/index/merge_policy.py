@@ -30,7 +30,7 @@ class MergePolicy(NamedTuple):
 
 
 # A row is copied once each time a small table grows fourfold.
-BULK_POLICY = MergePolicy(size_ratio=3, overlay_ratio=1 / 3, deleted_ratio=1 / 2, overlay_fill=1)
+BULK_POLICY = MergePolicy(size_ratio=3, overlay_ratio=1 / 4, deleted_ratio=1 / 2, overlay_fill=1)
 # Beside queries, each further segment costs about as much as the merges that would avoid it.
 STEADY_POLICY = MergePolicy(size_ratio=1, overlay_ratio=1 / 8, deleted_ratio=1 / 8)
 # Leaves nearly all rows in the partitions, which is what a search prunes best.

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from topicring.index.columns import Columns
+from topicring.index.columns import ColumnsList
 from topicring.index.hits import NO_HITS, PendingHits, encode_hits
 from topicring.index.search.wide_searcher import WideSearch, run_pass
 from topicring.index.segment import Segment
@@ -16,7 +16,7 @@ MAX_PASS_SEARCHES = 32
 class PendingSearch(NamedTuple):
     search: WideSearch
     segments: list[Segment]
-    columns: list[Columns]
+    columns: ColumnsList
 
     def load(self) -> list[RawHit]:
         """Return the hits. This blocks, and may raise `CorruptDataError`."""

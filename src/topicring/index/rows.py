@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import compile_kernel
-from topicring.index.columns import DELETED, KEY_WORDS, Columns, KeyWords, Rows
+from topicring.index.columns import DELETED, KEY_WORDS, Columns, ColumnsList, KeyWords, Rows
 from topicring.index.keys import compare_keys, count_keys_below, hash_key, swap_bytes
 from topicring.index.records import has_publisher, hash_source
 from topicring.index.spans import Bytes, to_int64
@@ -54,11 +54,11 @@ def find_rows(columns: Columns, keys: bytes) -> Rows:
 
 
 @compile_kernel()
-def delete_rows(segments: list[Columns], keys: bytes, payload_prefix: bytes) -> bytes:
+def delete_rows(segments: ColumnsList, keys: bytes, payload_prefix: bytes) -> bytes:
     """Delete each key's row if its payload starts with `payload_prefix`; return the outcomes."""
     outcomes = np.empty(len(keys) // KEY_BYTES, np.uint8)
     outcomes[:] = OUTCOME_ABSENT
-    for columns in segments:
+    for columns in segments.items:
         for index, row in enumerate(find_rows(columns, keys)):
             if row == ABSENT_ROW or columns.states[row] == DELETED:
                 continue
@@ -148,7 +148,7 @@ def sample_rows(states: Bytes, start: int, stop: int, step: int) -> Rows:
 
 @compile_kernel(nogil=True)
 def merge_rows(
-    segments: list[Columns],
+    segment_list: ColumnsList,
     rows: Rows,
     bounds: Rows,
     limits: tuple[int, int],
@@ -160,6 +160,7 @@ def merge_rows(
     `rows[bounds[i] : bounds[i + 1]]` are ascending rows of `segments[i]`. The merge ends when it
     has reached one of `limits`: a row count, and a size of `fixed_bytes` plus the payload a row.
     """
+    segments = segment_list.items
     cursors, first_words = bounds[:-1].copy(), np.empty(len(segments), np.uint64)
     active = [index for index in range(len(segments)) if bounds[index] < bounds[index + 1]]
     for index in active:

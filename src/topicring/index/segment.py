@@ -13,7 +13,14 @@ from topicring.curve.jit import bind_on_first_call
 from topicring.curve.rotation import Rotation
 from topicring.index import columns, keys
 from topicring.index.blocks import Blocks
-from topicring.index.columns import DELETED, KEY_WORDS, Columns, HotArrays, KeyWords, Rows
+from topicring.index.columns import (
+    DELETED,
+    KEY_WORDS,
+    ColumnsList,
+    HotArrays,
+    KeyWords,
+    Rows,
+)
 from topicring.index.compression import Dictionary
 from topicring.index.memory import allocate_memory
 from topicring.index.rows import copy_matrix_rows, find_live_span
@@ -230,9 +237,9 @@ class Segment:
             spans.copy_to(data, positions[first : first + step] * vector_bytes)
 
 
-def list_columns(segments: Iterable[Segment]) -> list[Columns]:
-    """Return the segments' columns as a typed list, for use by kernels only."""
-    typed_list = _create_columns_list()
+def list_columns(segments: Iterable[Segment]) -> ColumnsList:
+    """Return the segments' columns, for use by kernels only."""
+    segment_list = _create_columns_list()
     for segment in segments:
-        _append_columns(typed_list, segment.columns)
-    return typed_list
+        _append_columns(segment_list, segment.columns)
+    return segment_list

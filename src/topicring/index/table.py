@@ -488,6 +488,11 @@ class DescriptorTable:
             key = segment.get_key(row)
             return 0 if key == interval.start else self.count_rows(Interval(interval.start, key))
 
+        # Most partitions end here.
+        if span.start == span.stop or not (
+            compute_rank(span.start) <= rank <= compute_rank(span.stop - 1)
+        ):
+            return None
         # A deleted row has the rank of the next live key.
         row = bisect.bisect_right(range(span.stop), rank, span.start, key=compute_rank) - 1
         is_found = row >= span.start and segment.states[row] and compute_rank(row) == rank

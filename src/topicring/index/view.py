@@ -8,7 +8,7 @@ import numpy as np
 
 from topicring.curve.interval import Interval
 from topicring.curve.rotation import Rotation
-from topicring.index.columns import Columns
+from topicring.index.columns import ColumnsList
 from topicring.index.field_index import estimate_build_work, find_candidates, select_rows
 from topicring.index.filtered_search import append_matches
 from topicring.index.hits import NO_HITS, PendingHits, encode_hits
@@ -50,7 +50,7 @@ class TableView:
     def __init__(
         self,
         segments: list[Segment],
-        columns: list[Columns],
+        columns: ColumnsList,
         dimensions: int,
         is_cosine: bool,
         rotation: Rotation | None,

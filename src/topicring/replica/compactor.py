@@ -19,7 +19,7 @@ logger = logging.getLogger(__name__)
 
 # The rows that are written between two periodic checks choose the policy.
 MAX_IDLE_ROWS = 128
-MAX_STEADY_ROWS = 8_192
+MAX_STEADY_ROWS = 2_048  # Above it, fewer segments save the searches less than their merges cost.
 # Fewer written rows than this wait for the next periodic check.
 ROWS_PER_CHECK = 1024
 # A merge of this size takes under 1 ms, and less CPU than the handoff to a thread and back.
@@ -34,12 +34,14 @@ class Compactor:
         runtime: Runtime,
         get_table: Callable[[], DescriptorTable],
         store: FileStore,
-        request_checkpoint: Callable[[], Awaitable[object]] | None = None,
+        request_checkpoint: Callable[[], Awaitable[object]],
+        is_serving_queries: Callable[[], bool],
     ) -> None:
         self._runtime = runtime
         self._get_table = get_table  # A snapshot replaces the table.
         self._store = store
         self._request_checkpoint = request_checkpoint
+        self._is_serving_queries = is_serving_queries
         self._tasks = TaskSet(is_critical=False)
         self._is_running = self._is_indexing = False
         self._has_failed = False  # The retry waits for the next `check_idle_table`.
@@ -84,9 +86,10 @@ class Compactor:
 
     def _choose_policy(self) -> MergePolicy:
         row_count = max(self._written_count, self._previous_written_count)
-        if row_count > MAX_STEADY_ROWS:
-            return BULK_POLICY
-        return STEADY_POLICY if row_count > MAX_IDLE_ROWS else IDLE_POLICY
+        if row_count <= MAX_IDLE_ROWS:
+            return IDLE_POLICY
+        is_steady = row_count <= MAX_STEADY_ROWS and self._is_serving_queries()
+        return STEADY_POLICY if is_steady else BULK_POLICY
 
     async def _build_indexes(self, segments: list[Segment]) -> None:
         build_indexes = functools.partial(build_missing_indexes, segments)
@@ -108,7 +111,7 @@ class Compactor:
                     await self._runtime.run_in_worker(run)
             finally:
                 self._replaced_bytes += table.finish_compaction(compaction)
-            if self._request_checkpoint and self._replaced_bytes >= MAX_REPLACED_BYTES:
+            if self._replaced_bytes >= MAX_REPLACED_BYTES:
                 self._replaced_bytes = 0
                 await self._request_checkpoint()
         except (CorruptDataError, DiskFailedError) as error:

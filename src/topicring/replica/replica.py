@@ -62,6 +62,7 @@ class Replica:
             lambda: self.state.table,
             context.disk.files,
             lambda: self.log.request_checkpoint(),
+            lambda: self.is_serving_queries,
         )
         self.machine = RangeMachine(context.manifest, context.directory, self._record_command)
         self.log = ReplicatedLog(

@@ -1,23 +1,31 @@
 import asyncio
+from unittest import mock
 
 import numpy as np
+import pytest
 
+from tests.support.segment_files import use_small_segments
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.replica.compactor import Compactor
+from topicring.storage.errors import CorruptDataError, DiskFullError
 from topicring.storage.files import MemoryFileStore
 
 
-class RuntimeWithOneFailure:
-    call_count = 0
+class FailingRuntime:
+    """Its first jobs raise `errors`."""
+
+    def __init__(self, *errors):
+        self.call_count = 0
+        self._errors = list(errors)
 
     async def run_in_worker(self, function):
         self.call_count += 1
-        if self.call_count == 1:
-            raise MemoryError
+        if self._errors:
+            raise self._errors.pop()
         return function()
 
 
@@ -31,13 +39,56 @@ def build_table(segment_count, row_count=2000):
     return table
 
 
+def create_compactor(runtime, table, request_checkpoint=None):
+    return Compactor(runtime, lambda: table, MemoryFileStore(), request_checkpoint, lambda: False)
+
+
+async def run_tasks():
+    for _ in range(100):
+        await asyncio.sleep(0)
+
+
+@pytest.mark.parametrize("error", [DiskFullError("full"), CorruptDataError("damaged")])
+async def test_disk_error_postpones_a_merge(error, caplog):
+    table, handle_exception = build_table(4), mock.Mock()
+    asyncio.get_running_loop().set_exception_handler(handle_exception)
+    compactor = create_compactor(FailingRuntime(error, error), table)
+    for segment_count in (4, 4, 1):
+        compactor.check_idle_table()
+        await run_tasks()
+        assert (len(table._segments), table.row_count) == (segment_count, 8000)
+    assert not handle_exception.called and caplog.text.count("postponed") == 1
+
+
+async def test_next_merge_waits_until_a_checkpoint_has_freed_the_replaced_files():
+    with use_small_segments(), mock.patch("topicring.replica.compactor.MAX_REPLACED_BYTES", 1):
+        rows, runtime, is_stored = (
+            build_table(1, 900).scan(KEY_SPACE, 900),
+            FailingRuntime(),
+            asyncio.Event(),
+        )
+        parts = (rows.slice(start, start + 300).encode() for start in range(0, 900, 300))
+        table = DescriptorTable.from_batches(Manifest(exchange_id="test"), parts)
+        table.delete(rows.take(range(0, 900, 3)).key_data, None)
+        table.capture().persist(MemoryFileStore())
+        compactor = create_compactor(runtime, table, is_stored.wait)
+        compactor.check_idle_table()
+        await run_tasks()
+        compactor.check_idle_table()
+        await run_tasks()
+        assert len(table.list_files()) == 2
+        is_stored.set()
+        await run_tasks()
+        assert not table.list_files() and table.row_count == 600
+
+
 async def test_failed_compaction_is_reported_and_retried_at_the_next_periodic_check():
     errors = []
     asyncio.get_running_loop().set_exception_handler(
         lambda _, context: errors.append(type(context["exception"]))
     )
-    table, runtime = build_table(4), RuntimeWithOneFailure()
-    compactor = Compactor(runtime, lambda: table, MemoryFileStore())
+    table, runtime = build_table(4), FailingRuntime(MemoryError)
+    compactor = create_compactor(runtime, table)
     for _ in range(5):
         compactor.check_table()
         await asyncio.sleep(0)
