@@ -18,6 +18,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [One routing model for reads](routing-model.md)
 - [The search kernel](search-kernel.md)
 - [Immutable segments](table-segments.md)
+- [Segment files, with payloads on disk](segment-files.md)
 - [The text encoder](text-encoder.md)
 - [Time bounds compare instants](time-bounds.md)
 
