@@ -142,7 +142,8 @@ class DescriptorBatch(msgspec.Struct, frozen=True, gc=False):
     @property
     def byte_count(self) -> int:
         """The length of `encode()`."""
-        return _EMPTY_BATCH_BYTES + len(self) * self._fixed_row_bytes + len(self.payloads)
+        fixed_bytes = len(self.key_data) + len(self.vector_data) + len(self.offset_data)
+        return _HEADER.size + fixed_bytes + len(self.payloads)
 
     @property
     def _fixed_row_bytes(self) -> int:

@@ -29,7 +29,7 @@ from topicring.replica.space import SpaceMonitor
 from topicring.replica.state.machine import RangeMachine
 from topicring.replica.state.range_state import RangeState
 from topicring.replica.writes.batching import WriteBatcher
-from topicring.replica.writes.pacing import MIN_PACED_QUERY_RATE, HostLoadMeter
+from topicring.replica.writes.pacing import MIN_PACED_QUERY_RATE, BatchingPolicy
 from topicring.replica.writes.queue import WriteQueue
 from topicring.replica.writes.record_limits import RecordLimiter
 from topicring.runtime.tasks import Signal, TaskSet
@@ -86,7 +86,7 @@ class Replica:
         self.search_meter = RateMeter(context.runtime.get_time())
         self.is_growth_limited = False  # The range awaits several splits.
         self.record_limiter = RecordLimiter(context.runtime)
-        self.host_load = HostLoadMeter(context.runtime)
+        self.batching_policy = BatchingPolicy(context.runtime, context.endpoint.overload)
         self.small_batcher = WriteBatcher(context.runtime.get_time)
         self.bulk_batcher = WriteBatcher(context.runtime.get_time)
         self.write_queue = WriteQueue(context.runtime.get_time, self.log.has_lagging_member)

@@ -10,7 +10,7 @@ from tests.support.lagging_runtime import LaggingRuntime
 from topicring.replica.writes.pacing import (
     MAX_SMALL_BATCHING_PERIOD,
     SMALL_BATCHING_PERIOD,
-    HostLoadMeter,
+    BatchingPolicy,
     compute_small_batching_period,
 )
 
@@ -36,8 +36,8 @@ async def test_only_sustained_lag_extends_the_batching_period(lags, idle_duratio
 
 def test_busy_host_extends_the_batching_period():
     runtime = mock.Mock()
-    meter, periods = HostLoadMeter(runtime), []
+    policy, periods = BatchingPolicy(runtime, mock.Mock(sustained_lag=0.0)), []
     for time, busy_time in [(100, 90), (100.5, 90.5), (102, 92), (104, 93.35), (106, 94)]:
         runtime.get_time.return_value, runtime.get_host_busy_time.return_value = time, busy_time
-        periods.append(compute_small_batching_period(0.0, meter.measure_busy_share()))
+        periods.append(policy.get_small_period())
     assert periods == pytest.approx([0.02, 0.02, 0.25, 0.125, 0.02])

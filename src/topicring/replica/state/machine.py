@@ -46,6 +46,7 @@ class RangeMachine:
         self.recent_deletions = RecentDeletions(self.state)
         # The history has the log index of every change after this one. None before the first entry.
         self._change_floor: int | None = None
+        self._submitted: tuple[bytes, DecodedCommand | None] = b"", None
         self._manifest = manifest
         self._directory = directory
         self._on_command = on_command
@@ -54,12 +55,18 @@ class RangeMachine:
         self.discard_entries(entries[0].index)
         for entry in entries:
             if entry.command:
-                command = decode_command(entry.command, self._manifest.dimensions)
+                encoded, command = self._submitted
+                if command is None or encoded is not entry.command:
+                    command = decode_command(entry.command, self._manifest.dimensions)
                 self.pending[entry.index] = command
                 if self.pending_commands is not None:
                     self.pending_commands.add_commands((command,))
                 if isinstance(command, Release):
                     self._directory.merge_records([command.target_record])
+
+    def reuse_decoded_write(self, encoded: bytes, write: Write) -> None:
+        """Track `write` for the next entry with this very object, instead of decoding it again."""
+        self._submitted = encoded, write
 
     def discard_entries(self, first_index: int) -> None:
         while self.pending and next(reversed(self.pending)) >= first_index:

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import math
 
+from msgspec.structs import replace
+
 from topicring.curve.interval import KEY_BYTES
 from topicring.model.clocks import MAX_CLOCK_OFFSET
 from topicring.model.descriptor import MAX_PUBLISHER_BYTES
@@ -38,9 +40,7 @@ from topicring.replica.writes.checks import build_expiry_error, check_write
 from topicring.replica.writes.pacing import (
     BULK_BATCHING_PERIOD,
     PACED_BYTES_PER_SECOND,
-    SHORTAGE_LAGS,
     compute_limited_row_rate,
-    compute_small_batching_period,
     compute_write_cost,
 )
 from topicring.replica.writes.queue import Ticket
@@ -76,7 +76,7 @@ async def commit_write(
         return DeadlinePassed(wall_time)  # A coordinator that still waits corrects its offset.
     cost, is_bulk = compute_write_cost(write), request.batching_period > 0
     batcher = replica.bulk_batcher if is_bulk else replica.small_batcher
-    period = min(_get_batching_period(context, replica, request), request.timeout / 4)
+    period = min(_get_batching_period(replica, request), request.timeout / 4)
     if hold := batcher.hold_write(cost, period):
         await hold
     while _is_responsible(replica, write):
@@ -133,9 +133,11 @@ async def _append_in_turn(
             replica.small_batcher.release_if_due(0.0)
         else:
             replica.bulk_batcher.release_if_due(MIN_PIGGYBACK_SHARE)
-        result = replica.log.submit_command(
-            replica.encode_for_log(checked.command), is_routine=True
-        )
+        encoded = replica.encode_for_log(checked.command)
+        if checked.kept_rows is None:
+            time_ms = checked.command.last_issue_time_ms
+            replica.machine.reuse_decoded_write(encoded, replace(write, last_issue_time_ms=time_ms))
+        result = replica.log.submit_command(encoded, is_routine=True)
     finally:
         if result is None:
             queue.finish_ticket(ticket, is_committed=False)
@@ -152,14 +154,10 @@ async def _append_in_turn(
     return checked.merge_outcomes(outcomes) if isinstance(outcomes, bytes) else outcomes
 
 
-def _get_batching_period(context: ReplicaContext, replica: Replica, request: WriteRequest) -> float:
+def _get_batching_period(replica: Replica, request: WriteRequest) -> float:
     if request.batching_period and replica.is_serving_queries:
         return BULK_BATCHING_PERIOD
-    overload = context.endpoint.overload
-    if (lag := overload.sustained_lag) > SHORTAGE_LAGS[0]:
-        overload.request_sample()  # Otherwise the long period could outlast the lag.
-    period = compute_small_batching_period(lag, replica.host_load.measure_busy_share())
-    return max(period, request.batching_period)
+    return max(replica.batching_policy.get_small_period(), request.batching_period)
 
 
 def _compute_pacing_duration(replica: Replica, write: Write, cost: int) -> float:
