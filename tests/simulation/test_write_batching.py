@@ -1,4 +1,5 @@
 import asyncio
+import random
 from unittest import mock
 
 import pytest
@@ -8,7 +9,9 @@ from tests.support.simulation.script import define_script_test, run_script
 from tests.support.simulation.write_steps import delete_absent_key
 from topicring.protocol.compression import get_decompressed_size
 from topicring.protocol.replica_messages import RowOutcome
+from topicring.replica.replica import Replica
 from topicring.runtime.overload import TARGET_LAG, OverloadMonitor
+from topicring.transport.link import Link
 
 
 @define_script_test(5, 5)
@@ -42,3 +45,31 @@ def test_large_command_is_compressed_once_every_member_can_read_that(older_names
         assert (len(command) == get_decompressed_size(command)) == bool(older_names)
 
     run_script(run_steps, (5,), older_names=older_names)
+
+
+@define_script_test(5, 5)
+async def test_reharvest_beside_queries_takes_an_append_a_second_and_probes_no_link(controller):
+    first_id, second_id = controller.get_group_ids()
+    machine = controller.get_voters(first_id)[1].replica.machine
+    entries, rng, tasks = controller.get_voters(second_id), random.Random(0), []
+    start_time, start_probe, pending_counts = (
+        controller.exchange.scheduler.now,
+        Link.start_probe,
+        [],
+    )
+
+    def record_probe(link):
+        pending_counts.append(link.pending_count)
+        start_probe(link)
+
+    with (
+        mock.patch.object(Replica, "is_serving_queries", True),
+        mock.patch.object(machine, "track_entries", wraps=machine.track_entries) as tracker,
+        mock.patch.object(Link, "start_probe", record_probe),
+    ):
+        for _ in range(210):
+            tasks.append(asyncio.create_task(register_batch(controller, rng.choice(entries), 15)))
+            await asyncio.sleep(rng.expovariate(7))
+        assert all(await asyncio.gather(*tasks))
+    assert tracker.call_count < 1.3 * (controller.exchange.scheduler.now - start_time)
+    assert not any(pending_counts)

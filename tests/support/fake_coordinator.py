@@ -128,7 +128,7 @@ class FakeEndpoint:
     def register(self, method, handler):
         """No peer calls the coordinator."""
 
-    def call(self, peer, method, request, timeout):
+    def call(self, peer, method, request, timeout, hold_duration=0.0):
         loop, name = asyncio.get_running_loop(), peer.name
         future = loop.create_future()
         fault = self.scripts[name].pop(0) if self.scripts[name] else self.faults.get(name)
@@ -149,7 +149,7 @@ class FakeEndpoint:
         self.calls.append(PendingCall(name, request))
         self.pending_counts[name] += 1
         if fault is SILENT and method.ends_on_stall:
-            timeout = min(timeout, PROBE_INTERVAL + STALLED_AFTER)
+            timeout = min(timeout, hold_duration + PROBE_INTERVAL + STALLED_AFTER)
             if name in self.suspected_names:  # A stalled link refuses further writes.
                 fault = REFUSED
         loop.call_later(timeout if fault is SILENT else self.delays[name], complete_call)

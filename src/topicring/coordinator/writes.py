@@ -374,7 +374,9 @@ class _SpanWrite:
         )
         method, request = build_write_call(request, condition)
         try:
-            call = self._context.endpoint.call(peer, method, request, timeout)
+            call = self._context.endpoint.call(
+                peer, method, request, timeout, request.hold_duration
+            )
             reply = await (self._wait_while_leading(peer, call) if peer == leader else call)
             if isinstance(reply, WriteReply):
                 self._record_leader_time(group_id, reply.wall_time)

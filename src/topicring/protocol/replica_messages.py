@@ -232,6 +232,8 @@ class RowOutcome(enum.IntEnum):
 
 # Bounds the time for which one log entry occupies a connection or the event loop.
 MAX_WRITE_BYTES = 256 << 10
+# A leader beside queries holds a bulk write for up to this long, whatever its `batching_period`.
+BULK_BATCHING_PERIOD = 1.0
 MAX_DELETED_KEYS = 1024  # Each takes several cache misses.
 
 
@@ -245,6 +247,11 @@ class WriteRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fie
     # By the leader's wall clock. `timeout` cannot count the time that the request spends in the
     # network, or in the socket buffer of a paused relay or leader.
     start_deadline: float = math.inf
+
+    @property
+    def hold_duration(self) -> float:
+        """How long a healthy leader may hold it. Probing the links meanwhile would wake them."""
+        return BULK_BATCHING_PERIOD if self.batching_period else 0.0
 
 
 class WriteCondition(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):

@@ -32,6 +32,7 @@ class PendingCall(msgspec.Struct):
     deadline: float
     callback: Callable[[Any, Any], None]
     argument: Any
+    hold_duration: float = 0.0  # The handler may wait this long without being late.
     owner: CallOwner | None = None  # The link that has sent the request.
     has_failed: bool = False
     due_time: float = math.inf  # The deadline, or the time of the next probe if that is earlier.
@@ -81,7 +82,7 @@ class CallTable:
         self.calls[call_id] = call
         due_time = call.deadline
         if call.method.ends_on_stall:
-            due_time = min(due_time, now + LATE_CALL_INTERVAL)
+            due_time = min(due_time, now + call.hold_duration + LATE_CALL_INTERVAL)
         call.due_time = due_time
         if due_time < self._timer_deadline:
             self._arm_timer(due_time)

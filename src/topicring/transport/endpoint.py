@@ -64,15 +64,23 @@ class Endpoint:
         self._pool.dispatcher.register_handler(method, handler)
 
     def call(
-        self, peer: PeerInfo, method: Method[Request, Reply], request: Request, timeout: float
+        self,
+        peer: PeerInfo,
+        method: Method[Request, Reply],
+        request: Request,
+        timeout: float,
+        hold_duration: float = 0.0,
     ) -> asyncio.Future[Reply]:
         """Run the handler at `peer` at most once.
 
         The future may be cancelled or abandoned. It fails with the handler's error, with
-        `NotSentError` or with `NoReplyError`.
+        `NotSentError` or with `NoReplyError`. Its link is not probed for the first `hold_duration`.
         """
         future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
-        self.start_call(peer, method, request, timeout, resolve_future, future)
+        call = PendingCall(
+            method, self._get_time() + timeout, resolve_future, future, hold_duration
+        )
+        self._send_request(peer, method, request, call)
         return future
 
     def start_call(

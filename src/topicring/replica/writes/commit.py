@@ -22,6 +22,7 @@ from topicring.model.ring import Member
 from topicring.protocol.commands import Write, decode_write
 from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.protocol.replica_messages import (
+    BULK_BATCHING_PERIOD,
     DeadlinePassed,
     Deletion,
     Redirect,
@@ -38,7 +39,6 @@ from topicring.replica.replica import AppendedWrite, Replica, wait_for_commit
 from topicring.replica.state.range_state import WriteRejection
 from topicring.replica.writes.checks import build_expiry_error, check_write
 from topicring.replica.writes.pacing import (
-    BULK_BATCHING_PERIOD,
     PACED_BYTES_PER_SECOND,
     compute_limited_row_rate,
     compute_write_cost,
@@ -189,8 +189,8 @@ async def relay_write(
     timeout = RELAYED_TIMEOUT_FRACTION * request.timeout
     relayed = WriteRequest(write, timeout, False, request.batching_period, request.start_deadline)
     method, relayed = build_write_call(relayed, get_condition(request), is_bulk)
-    call = endpoint.call(leader.peer, method, relayed, request.timeout)
-    if not (await asyncio.wait([call], timeout=LEADER_CHECK_DELAY))[0]:
+    call = endpoint.call(leader.peer, method, relayed, request.timeout, request.hold_duration)
+    if not (await asyncio.wait([call], timeout=request.hold_duration + LEADER_CHECK_DELAY))[0]:
         # This member hears of an election long before the coordinator does.
         call.add_done_callback(lambda _: log.control_changed.notify_satisfied())
         await log.control_changed.wait_until(

@@ -18,8 +18,6 @@ MAX_SMALL_BATCHING_PERIOD = 0.25
 SHORTAGE_LAGS = 0.004, 0.007
 SHORTAGE_BUSY_SHARES = 0.5, 0.85
 HOST_LOAD_PERIOD = 1.0
-# Beside queries. Otherwise the coordinator's period applies, which hardly slows a load.
-BULK_BATCHING_PERIOD = 1.0
 
 # While a group answers queries, bulk entries get about a tenth of each member's event loop, and
 # arrive one at a time. See journal/event-loop-stalls.md.
