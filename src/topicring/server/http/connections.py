@@ -103,7 +103,10 @@ class Connection(asyncio.Protocol):
     def send_response(self, request: Request, response: Response) -> None:
         transport = self.transport
         if not transport.is_closing():
-            head = self._format_head(request, response)
+            if request.is_complete and response.status == 200:
+                head = format_head(response, request.version, request.is_keep_alive)
+            else:
+                head = self._format_head(request, response)
             transport.write(head if request.method == "HEAD" else head + response.body)
         self._finish_request(request)
 

@@ -217,12 +217,16 @@ class QueryHandlers:
         """Decoding a short body costs no more than estimating it. An invalid one is estimated."""
         if len(call.body) > self._max_plain_bytes:
             return None
+        body = bytes(call.body)
         try:
-            request = _QUERY_DECODER.decode(call.body)
-            check_unique_keys(str(call.body, "utf-8"))
+            request = call.decoded_body = _QUERY_DECODER.decode(body)
+            # Each key has a colon. A body with only these two repeats none, and has no option.
+            if request.vector is not None and body.count(b":") == 1 + (b'"k":' in body):
+                return estimate_read(request.k)
+            check_unique_keys(str(body, "utf-8"))
         except (ValueError, RecursionError):
+            call.decoded_body = None
             return None
-        call.decoded_body = request
         is_plain = request.text is None and not request.has_options()
         return estimate_read(request.k) if is_plain else None
 

@@ -169,11 +169,7 @@ class HttpServer:
             if try_start and ticket and not ticket.is_queued and try_start(call, self._finish_call):
                 return
         except OverloadedError as error:
-            response = self._prepare_response(call, error)
-            self._record_response(call, response)
-            self._connections.schedule_refusal(
-                call.connection, call.request, response, call.timeout
-            )
+            self._finish_call(call, error, is_refusal=True)
         except Exception as error:
             self._finish_call(call, error)
         else:
@@ -235,19 +231,30 @@ class HttpServer:
         else:
             self._start_call(call, body, self._runtime.get_time())
 
-    def _finish_call(self, call: RoutedRequest, outcome: Response | Exception) -> None:
-        response = self._prepare_response(call, outcome)
-        if len(response.body) > SMALL_BODY_BYTES:
-            self._tasks.spawn(self._send_large_response(call, response))
-        else:
-            self._record_response(call, response)
-            call.connection.send_response(call.request, response)
-
-    def _prepare_response(self, call: RoutedRequest, outcome: Response | Exception) -> Response:
-        """Also release what the call holds, since the client sets the pace of the response."""
+    def _finish_call(
+        self, call: RoutedRequest, outcome: Response | Exception, is_refusal: bool = False
+    ) -> None:
+        """Release what the call holds first, since the client sets the pace of the response."""
         if call.ticket is not None:
             self._admission.release_request(call.ticket)
         call.ticket, call.body = None, b""
+        if type(outcome) is Response and self._cors is None:
+            response = outcome
+        else:
+            response = self._build_response(call, outcome)
+        if (sent_bytes := len(response.body)) > SMALL_BODY_BYTES:
+            self._tasks.spawn(self._send_large_response(call, response))
+            return
+        duration, name = self._runtime.get_time() - call.start_time, call.operation.name
+        self._metrics.record_request(name, response.status, duration, call.body_bytes, sent_bytes)
+        if is_refusal:
+            self._connections.schedule_refusal(
+                call.connection, call.request, response, call.timeout
+            )
+        else:
+            call.connection.send_response(call.request, response)
+
+    def _build_response(self, call: RoutedRequest, outcome: Response | Exception) -> Response:
         if isinstance(outcome, Response):
             response = outcome
         elif isinstance(outcome, TopicringError):
@@ -270,13 +277,9 @@ class HttpServer:
         except OverloadedError as error:
             self._finish_call(call, error)
         else:
-            self._record_response(call, response)
-
-    def _record_response(self, call: RoutedRequest, response: Response) -> None:
-        duration = self._runtime.get_time() - call.start_time
-        self._metrics.record_request(
-            call.operation.name, response.status, duration, call.body_bytes, len(response.body)
-        )
+            duration, name = self._runtime.get_time() - call.start_time, call.operation.name
+            sizes = call.body_bytes, len(response.body)
+            self._metrics.record_request(name, response.status, duration, *sizes)
 
     def _identify_client(self, call: RoutedRequest) -> str:
         """A read needs no token, so an invalid one only leaves the client with its address."""
