@@ -21,6 +21,7 @@ from topicring.transport.endpoint import Endpoint
 
 # With a shorter round trip, the additional calls cost more than the round that they save.
 MIN_ROUND_TRIP = 0.008
+MAX_LOCAL_ROUND_TRIP = 0.001
 ASSUMED_REMOTE_ROUND_TRIP = 0.02
 CHECK_DELAY = 5.0
 RESTART_CHECK_DELAY = 0.02  # It doubles up to CHECK_DELAY, while the links open.
@@ -45,6 +46,7 @@ class LandmarkCache:
         read_policy: ReadPolicy,
     ) -> None:
         self.is_predicting = False
+        self.is_network_local = False  # A further round takes less time than a call saves.
         self.round_trip = 0.0  # To this peer's partners, as of the last check.
         # A wide query needs every range, whatever its radius.
         self._mode = "never" if manifest.is_wide else read_policy.radius_prediction
@@ -111,6 +113,7 @@ class LandmarkCache:
             return False
         round_trip = self._estimate_round_trip(records.values())
         self.round_trip = round_trip or 0.0
+        self.is_network_local = round_trip is not None and round_trip < MAX_LOCAL_ROUND_TRIP
         self.is_predicting = self._should_predict(self.round_trip)
         if not self.is_predicting:
             return round_trip is not None

@@ -28,6 +28,10 @@ from topicring.protocol.replica_messages import (
 )
 
 MAX_BATCH_SIZE = 1024
+# On a local network, the nearest third of this many ranges or more is asked first. That saves 6% of
+# the calls on sentence embeddings: see journal/query-path.md.
+MIN_NARROWED_RANGES = 10
+NARROWING_DIVISOR = 3
 # Calls for more hits than this take longer, so they have a median of their own.
 MAX_SMALL_K = 100
 # A speculative request searches at most this multiple of the predicted radius. Without a limit,
@@ -57,7 +61,7 @@ def create_plan(context: CoordinatorContext, query: ClientQuery) -> "SearchPlan"
         estimate = landmarks.estimate_radius(query.vector, plan.find_home(context.get_partition()))
         plan.set_prediction(context.radius_predictor.predict_radius(query.k, estimate))
         return plan
-    return SearchPlan(context, query)
+    return SearchPlan(context, query, landmarks.is_network_local)
 
 
 class SearchPlan(Coverage):
@@ -68,13 +72,17 @@ class SearchPlan(Coverage):
     widening_factor = 4
     was_withheld = False  # A round has waited for a slot: see `filtered_search.py`.
 
-    def __init__(self, context: CoordinatorContext, query: ClientQuery) -> None:
+    def __init__(
+        self, context: CoordinatorContext, query: ClientQuery, may_narrow: bool = False
+    ) -> None:
+        """If it `may_narrow`, the nearest ranges get a round of their own to shrink the radius."""
         Coverage.__init__(self, query.vector)
         self.query = query
         self.hits: list[RawHit] = []
         self.radius = query.radius
         self._context = context
         self._batch_size = 1
+        self._may_narrow, self._is_narrowing = may_narrow, False
 
     def start(self, timeout: float, callback: AnswerCallback) -> Fanout[Any, Any]:
         """Run this plan alone, without a task or a future. See `Fanout.start` for `callback`."""
@@ -97,7 +105,11 @@ class SearchPlan(Coverage):
 
     def select_batch(self, unasked: list[Interval], is_round_over: bool) -> Sequence[Interval]:
         if len(self.hits) == self.query.k:
-            return unasked
+            if self._is_narrowing and not is_round_over:
+                return ()
+            self._is_narrowing = self._may_narrow and len(unasked) >= MIN_NARROWED_RANGES
+            self._may_narrow = False
+            return unasked[: len(unasked) // NARROWING_DIVISOR] if self._is_narrowing else unasked
         if not (is_round_over and unasked):
             return ()
         batch = unasked[: self._batch_size]

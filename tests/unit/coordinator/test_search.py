@@ -40,6 +40,20 @@ async def test_answers_are_exact_in_two_rounds(dimensions, metric):
         assert all(call.request.radius < np.inf for call in exchange.endpoint.calls[1:])
 
 
+@pytest.mark.parametrize("fault", [None, SILENT])
+@run_in_virtual_time
+async def test_nearest_ranges_shrink_the_radius_first_on_a_local_network(fault):
+    exchange, counts = FakeExchange(32, row_count=3200, dimensions=8), {False: 0, True: 0}
+    exchange.endpoint.faults.update(dict.fromkeys(exchange.get_names(*range(32))[::5], fault))
+    for vector in exchange.rng.random((20, 8), np.float32):
+        for is_local in counts:
+            exchange.coordinator.landmarks.is_network_local = is_local
+            answer = await check_query(exchange, vector)
+            assert answer.rounds <= 2 + is_local
+            counts[is_local] += len(answer.searched)
+    assert counts[True] < 0.9 * counts[False]
+
+
 @run_in_virtual_time
 async def test_ranges_beyond_the_radius_are_not_contacted():
     exchange = FakeExchange()

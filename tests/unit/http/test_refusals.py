@@ -23,8 +23,8 @@ def create_batch(**last_row):
 
 REFUSALS = [
     (QUERY, b"", 400, ["not valid JSON"]),
-    (QUERY, b'{"vector": [1, 2, 3], "vector": [1, 2, 3]}', 400, ["vector", "repeat"]),
-    (QUERY, b'{"k": 1, "vector": [1, 2, 3], "k": 2}', 400, ["k", "repeat"]),
+    (QUERY, b'{"vector": [1, 2, 3], "vector": [1, 2, 3]}', 400, ["vector", "once"]),
+    (QUERY, b'{"k": 1, "vector": [1, 2, 3], "k": 2}', 400, ["key k", "once"]),
     (QUERY, b"[]", 400, ["body", "object"]),
     (QUERY, b'{"like": "\xff"}', 400, ["not valid JSON"]),
     (QUERY, {}, 400, ["vector or like", "neither"]),
