@@ -14,12 +14,13 @@ import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import contextmanager
 from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from topicring.bench.workload import DIMENSIONS, PROFILES, generate_vectors
+from topicring.bench.workload import PROFILES, generate_vectors
 from topicring.oracle.distances import compute_squared_distances
 from topicring.oracle.search import find_nearest_rows
 
@@ -40,6 +41,7 @@ class Searcher(NamedTuple):
     thread_count: int = 1
 
 
+@contextmanager
 def build_ckdtree(vectors):
     from scipy.spatial import cKDTree
 
@@ -50,21 +52,24 @@ def build_ckdtree(vectors):
     def find_rows(query):
         return order[tree.query(query, K)[1]]
 
-    yield Searcher("cKDTree, presorted", find_rows)
-    yield Searcher(f"cKDTree, presorted, {CORE_COUNT} threads", find_rows, thread_count=CORE_COUNT)
+    yield [
+        Searcher("cKDTree, presorted", find_rows),
+        Searcher(f"cKDTree, presorted, {CORE_COUNT} threads", find_rows, thread_count=CORE_COUNT),
+    ]
 
 
+@contextmanager
 def build_faiss(vectors):
     import faiss
 
-    index = faiss.IndexFlatL2(DIMENSIONS)
+    index = faiss.IndexFlatL2(vectors.shape[1])
     index.add(vectors)
 
     def find_rows(query):
         faiss.omp_set_num_threads(1)  # The setting is per thread.
         return index.search(query[None], K)[1][0]
 
-    yield Searcher("faiss flat", find_rows, SCAN_QUERIES_PER_PASS)
+    yield [Searcher("faiss flat", find_rows, SCAN_QUERIES_PER_PASS)]
 
 
 def write_qdrant_shard(has_graph, directory, vectors, first_id):
@@ -72,7 +77,7 @@ def write_qdrant_shard(has_graph, directory, vectors, first_id):
 
     # The defaults spend CPU to lower the latency: several segments, searched in parallel.
     config = qdrant.EdgeConfig(
-        qdrant.EdgeVectorParams(DIMENSIONS, qdrant.Distance.Euclid),
+        qdrant.EdgeVectorParams(vectors.shape[1], qdrant.Distance.Euclid),
         optimizers=qdrant.EdgeOptimizersConfig(
             default_segment_number=1,
             max_segment_size=10**8,
@@ -90,6 +95,7 @@ def write_qdrant_shard(has_graph, directory, vectors, first_id):
     return shard_directory
 
 
+@contextmanager
 def build_qdrant(vectors, has_graph=True):
     import qdrant_edge as qdrant
 
@@ -113,10 +119,13 @@ def build_qdrant(vectors, has_graph=True):
         for shard in shards:
             shard.optimize()
             print(f"<!-- {shard.info().indexed_vectors_count} vectors are in an HNSW graph -->")
-        yield Searcher("Qdrant Edge, exact", create_search(exact=True), SCAN_QUERIES_PER_PASS)
+        searchers = [
+            Searcher("Qdrant Edge, exact", create_search(exact=True), SCAN_QUERIES_PER_PASS)
+        ]
         if has_graph:
-            yield Searcher("Qdrant Edge, HNSW", create_search())
-            yield Searcher("Qdrant Edge, HNSW, ef 512", create_search(hnsw_ef=512))
+            searchers.append(Searcher("Qdrant Edge, HNSW", create_search()))
+            searchers.append(Searcher("Qdrant Edge, HNSW, ef 512", create_search(hnsw_ef=512)))
+        yield searchers
         for shard in shards:
             shard.close()
 
@@ -165,12 +174,13 @@ def main():
     print("|---" * 5 + "|")
     for system in options.systems:
         build_start = time.perf_counter()
-        for searcher in BUILDERS[system](vectors):
+        with BUILDERS[system](vectors) as searchers:
             build_time = time.perf_counter() - build_start
-            runs = [measure_pass(searcher, vectors, *arguments) for arguments in passes]
-            cells = [", ".join(f"{x:.4g}" for x in column) for column in zip(*runs, strict=True)]
-            print(f"| {searcher.name} | {build_time:.0f} | {' | '.join(cells)} |", flush=True)
-            build_start = time.perf_counter() - build_time
+            for searcher in searchers:
+                runs = [measure_pass(searcher, vectors, *arguments) for arguments in passes]
+                columns = zip(*runs, strict=True)
+                cells = [", ".join(f"{x:.4g}" for x in column) for column in columns]
+                print(f"| {searcher.name} | {build_time:.0f} | {' | '.join(cells)} |", flush=True)
 
 
 if __name__ == "__main__":

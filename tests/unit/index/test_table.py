@@ -178,7 +178,8 @@ class TableModel:
         vectors = np.frombuffer(b"".join(row[1] for row in rows), np.float32).reshape(
             -1, self.manifest.dimensions
         )
-        outside_count = ((vectors < -1) | (vectors > 2)).any(axis=1).sum()
+        low, high = map(np.float64, self.manifest.bounds)
+        outside_count = ((vectors < low) | (vectors > high)).any(axis=1).sum()
         assert self.table.count_outside_bounds(interval) == outside_count
         for rank in (0, len(rows) // 3, len(rows) - 1) if rows else ():
             assert self.table.get_key_at_rank(interval, rank) == rows[rank][0]

@@ -10,7 +10,7 @@ from tests.support.reference_table import DISTRIBUTIONS
 from tests.support.search_segments import SegmentedRows, encode_key
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.rotation import decode_rotation, fit_rotation
-from topicring.index.search.wide_layout import BLOCK_ROWS
+from topicring.index.search.wide_layout import BLOCK_ROWS, view_wide_parts
 from topicring.index.search.wide_searcher import SPAN_BLOCKS, WideSearcher, run_pass
 from topicring.model.vectors import canonicalize_vectors
 
@@ -20,7 +20,7 @@ def generate_embeddings(rng, shape):
     model = np.random.default_rng(0)
     centers = model.normal(size=(100, shape[1]))[rng.integers(100, size=shape[0])]
     basis = np.linalg.qr(model.normal(size=(shape[1], shape[1]))).Q
-    decay = np.exp(-np.arange(shape[1]) / (shape[1] / 3))
+    decay = np.exp(-np.arange(shape[1]) / (shape[1] / 2))
     return (centers + rng.normal(size=shape)) * decay @ basis
 
 
@@ -104,7 +104,7 @@ def test_extreme_scores_do_not_wrap_around():
 @pytest.fixture(scope="module")
 def large_rows():
     """More than a span in one segment, with 0.2% of outliers."""
-    rng, row_count = np.random.default_rng(2), 2 * SPAN_BLOCKS * BLOCK_ROWS
+    rng, row_count = np.random.default_rng(2), SPAN_BLOCKS * BLOCK_ROWS * 4 // 3
     vectors = generate_embeddings(rng, (row_count, 384))
     vectors[::500] *= 1e6
     owners = rng.choice(2, row_count, p=[0.8, 0.2])
@@ -117,6 +117,15 @@ def test_few_vectors_are_read(large_rows):
         data = searcher.find_nearest_rows(query.tobytes(), 20, math.inf, KEY_SPACE)
         assert large_rows.decode_hits(data) == large_rows.rank_rows(query.tobytes())[:20]
     assert large_rows.read_count < 5 * 400
+
+
+def test_first_stage_is_refined_only_if_the_last_has_little_variance(large_rows):
+    unrotated = SegmentedRows(large_rows.vectors[:100]).segments[0]
+    parts = [
+        view_wide_parts(segment.structure, *segment.vectors.shape)
+        for segment in (large_rows.segments[0], unrotated)
+    ]
+    assert [part.is_refined[0] for part in parts] == [True, False]
 
 
 def test_searches_of_a_pass_keep_their_own_rows(large_rows):

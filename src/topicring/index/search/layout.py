@@ -87,3 +87,11 @@ def find_lowest_bit(mask: int) -> int:
         mask <<= 1
         index -= 1
     return index
+
+
+@compile_kernel()
+def allocate_aligned(byte_count: int) -> Any:
+    """Return uninitialized bytes that begin a cache line, so that no SIMD access spans two."""
+    memory: Any = np.empty(byte_count + CACHE_LINE_BYTES, np.uint8)
+    first = -np.int64(memory.ctypes.data) % CACHE_LINE_BYTES
+    return memory[first : first + byte_count]

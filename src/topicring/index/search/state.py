@@ -17,7 +17,7 @@ from topicring.index.search.layout import (
     BLOCK_ROWS,
     BRANCH_BLOCKS,
     BRANCH_ROWS,
-    CACHE_LINE_BYTES,
+    allocate_aligned,
     view_parts,
 )
 from topicring.model.vectors import Vectors
@@ -156,9 +156,9 @@ def create_state(is_cosine: bool) -> SearchState:
     """Return a state without segments. Its other fields start as zero, or as empty arrays."""
     state: SearchState = structref.new(_SEARCH_TYPE)
     state.segments, state.is_cosine = List.empty_list(_SEGMENT_TYPE), is_cosine
-    memory: Any = np.zeros(_SCRATCH_BYTES + CACHE_LINE_BYTES, np.uint8)
-    memory = memory[-np.int64(memory.ctypes.data) % CACHE_LINE_BYTES :]  # Aligned for SIMD.
-    state.scratch = np.frombuffer(memory[:_SCRATCH_BYTES], _SCRATCH_DTYPE)
+    memory = allocate_aligned(_SCRATCH_BYTES)
+    memory[:] = 0
+    state.scratch = np.frombuffer(memory, _SCRATCH_DTYPE)
     return state
 
 

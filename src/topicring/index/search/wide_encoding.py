@@ -26,7 +26,6 @@ from topicring.index.search.wide_layout import (
     STEP,
     TAIL_UNIT,
     TILE_WORDS,
-    find_tile,
     view_wide_parts,
 )
 from topicring.index.spans import to_int64
@@ -40,6 +39,8 @@ _MIN_SIDE_SHARE = 0.2
 # Longer rows get their own blocks. Each would otherwise make the codes of one block useless.
 _OUTLIER_NORM_PER_MEDIAN = 4
 _STEP_PER_DEVIATION = 0.335  # Minimises the error of 16 even levels on a normal distribution.
+_ERROR_PER_NORM = 0.1  # With that step.
+_REFINEMENT_SAMPLE_ROWS = 64
 _MIN_MAX_NORM = 2.0**-40  # The margin that it gives a search covers every underflow.
 _UNORDERED = {"reassoc", "contract"}
 
@@ -56,24 +57,44 @@ def build_wide_structure(
     vectors: Vectors, structure: NDArray[np.uint8], rotation: Rotation | None
 ) -> None:
     row_count, dimensions = vectors.shape
-    rows = np.arange(row_count, dtype=np.uint32)
+    rows, is_refined = np.arange(row_count, dtype=np.uint32), False
     if row_count > LEAF_ROWS:
-        axis_count = min(_CLUSTERING_AXES, dimensions)
-        leading = allocate_memory(4 * row_count * axis_count, is_temporary=True).view(np.float32)
-        leading, norms = leading.reshape(row_count, axis_count), np.empty(row_count, np.float32)
-        for first in range(0, row_count, _CHUNK_ROWS):
-            chunk = slice(first, first + _CHUNK_ROWS)
-            leading[chunk] = rotate_vectors(rotation, vectors[chunk], axis_count)
-            norms[chunk] = np.abs(vectors[chunk] - (rotation.mean if rotation else 0)).max(axis=1)
-        is_outlier = norms > _OUTLIER_NORM_PER_MEDIAN * np.median(norms)
-        inliers, outliers = rows[~is_outlier], rows[is_outlier]
-        _cluster_rows(leading, inliers)
-        rows = np.concatenate([inliers, outliers[norms[outliers].argsort(kind="stable")]])
-        del leading
+        rows = _order_rows(vectors, rotation)
+        sample = vectors[rows[:: 1 + row_count // _REFINEMENT_SAMPLE_ROWS]]
+        is_refined = _is_refinement_useful(rotate_vectors(rotation, sample, dimensions))
     for first in range(0, row_count, _CHUNK_ROWS):
         chunk_rows = rows[first : first + _CHUNK_ROWS]
         rotated = rotate_vectors(rotation, vectors[chunk_rows], dimensions)
-        _encode_rows(structure, row_count, first, chunk_rows, rotated)
+        _encode_rows(structure, row_count, is_refined, first, chunk_rows, rotated)
+
+
+def _order_rows(vectors: Vectors, rotation: Rotation | None) -> NDArray[np.uint32]:
+    """Return the rows in an order that keeps similar ones together, and outliers last."""
+    row_count, axis_count = len(vectors), min(_CLUSTERING_AXES, vectors.shape[1])
+    leading = allocate_memory(4 * row_count * axis_count, is_temporary=True).view(np.float32)
+    leading, squares = leading.reshape(row_count, axis_count), np.empty(row_count, np.float32)
+    for first in range(0, row_count, _CHUNK_ROWS):
+        chunk = slice(first, first + _CHUNK_ROWS)
+        leading[chunk] = rotate_vectors(rotation, vectors[chunk], axis_count)
+        centered = vectors[chunk] - rotation.mean if rotation else vectors[chunk]
+        squares[chunk] = np.vecdot(centered, centered)
+    is_outlier = squares > _OUTLIER_NORM_PER_MEDIAN**2 * np.median(squares)
+    inliers, outliers = (
+        np.flatnonzero(mask).astype(np.uint32) for mask in (~is_outlier, is_outlier)
+    )
+    _cluster_rows(leading, inliers)
+    return np.concatenate([inliers, outliers[squares[outliers].argsort(kind="stable")]])
+
+
+def _is_refinement_useful(rotated: Vectors) -> bool:
+    """Return whether the first stage's error loosens a bound more than the last stage as a tail."""
+    last_axis = (rotated.shape[1] - 1) // STAGE_AXES * STAGE_AXES
+    first, last = (
+        np.vecdot(part, part) for part in (rotated[:, :STAGE_AXES], rotated[:, last_axis:])
+    )
+    return last_axis > 0 and 2 * int(np.count_nonzero(last < _ERROR_PER_NORM * first)) > len(
+        rotated
+    )
 
 
 @compile_kernel(nogil=True, fastmath=_UNORDERED)
@@ -141,6 +162,7 @@ def _project_row(vectors: Vectors, row: int, normal: NDArray[np.float32]) -> np.
 def _encode_rows(
     structure: NDArray[np.uint8],
     row_count: int,
+    is_refined: bool,
     first_position: int,
     rows: NDArray[np.uint32],
     rotated: Vectors,
@@ -151,7 +173,8 @@ def _encode_rows(
     leaf_count, stride = len(squares) // LEAF_ROWS, min(len(squares), BLOCK_ROWS)
     residuals = np.empty((stage_count * STAGE_AXES, stride + 16), np.float32)  # See `encoding`.
     tails, errors = np.empty(stride, np.float32), np.empty(stride, np.float32)
-    words = np.empty((TILE_WORDS // LEAF_ROWS, stride), np.uint16)
+    words = np.empty((stage_count, TILE_WORDS // LEAF_ROWS, stride), np.uint16)
+    parts.is_refined[0], last, norms = is_refined, stage_count - 1, CODE_WORDS // LEAF_ROWS
     for first in range(0, len(rows), BLOCK_ROWS):
         position, count = first_position + first, min(len(rows) - first, BLOCK_ROWS)
         block, padded_count = position // BLOCK_ROWS, count + -count % LEAF_ROWS
@@ -166,16 +189,20 @@ def _encode_rows(
             squares[position:],
             residuals,
         )
-        for stage in range(stage_count - 1, -1, -1):
-            axes = residuals[stage * STAGE_AXES : (stage + 1) * STAGE_AXES]
-            axis_count = min(rotated.shape[1] - stage * STAGE_AXES, STAGE_AXES)
-            units = parts.units[stage, block]
-            _encode_stage(axes[:axis_count], tails[:count], errors, units, words)
+        for stage in range(last, -1, -1):
+            axes = residuals[stage * STAGE_AXES : min((stage + 1) * STAGE_AXES, rotated.shape[1])]
+            _encode_stage(axes, tails[:count], errors, parts.units[stage, block], words[stage])
+        if is_refined:
+            units = parts.units[:, block]
+            _encode_stage(residuals[:STAGE_AXES], tails[:count], errors, units[last], words[last])
+            units[last, TAIL_UNIT] = units[last - 1, TAIL_UNIT]
+            _encode_decreases(units, words[:, norms, :count], errors)
+        for stage in range(stage_count):
             for leaf in range(padded_count // LEAF_ROWS):
-                start = find_tile(leaf_count, stage_count, block * BLOCK_LEAVES + leaf, stage)
-                for word in range(len(words)):
+                start = (stage * leaf_count + block * BLOCK_LEAVES + leaf) * TILE_WORDS
+                for word in range(words.shape[1]):
                     for lane in range(min(count - leaf * LEAF_ROWS, LEAF_ROWS)):
-                        value = words[word, np.uint64(leaf * LEAF_ROWS + lane)]
+                        value = words[stage, word, np.uint64(leaf * LEAF_ROWS + lane)]
                         tiles[np.uint64(start + word * LEAF_ROWS + lane)] = value
 
 
@@ -219,7 +246,10 @@ def _encode_stage(
     units: NDArray[np.float32],
     words: NDArray[np.uint16],
 ) -> None:
-    """Fill `units`, and `words` by word and row. Add the stage to the squared `tails`."""
+    """Fill `units`, and `words` by word and row. Add the stage to the squared `tails`.
+
+    This replaces `residuals` by their errors, and sets `errors` to the squared norms of those.
+    """
     row_count, square_sum, norms = len(tails), 0.0, words[CODE_WORDS // LEAF_ROWS]
     for word in range(len(words)):
         for row in range(row_count):
@@ -240,8 +270,23 @@ def _encode_stage(
             code = np.int32(min(max(level, np.float32(0)), np.float32(15)))
             words[word, row] += code * factor
             error = residuals[axis, row] - (np.float32(code) - np.float32(7.5)) * step
+            residuals[axis, row] = error
             errors[row] += error * error
     units[ERROR_UNIT] = _encode_norms(errors[:row_count], norms, to_int64(0))
+
+
+@compile_kernel()
+def _encode_decreases(
+    units: NDArray[np.float32], norms: NDArray[np.uint16], errors: NDArray[np.float32]
+) -> None:
+    """Replace the norms of the last stage, which refines the first and has the squared `errors`."""
+    first_unit, is_useful = units[0, ERROR_UNIT], True
+    for row in range(norms.shape[1]):
+        decrease = (norms[0, row] & 0xFF) - math.ceil(math.sqrt(errors[row]) / first_unit)
+        norms[-1, row] = norms[-2, row] & 0xFF00 | decrease & 0xFF
+        is_useful &= decrease >= 0
+    # If an error has grown, as one of almost 0 does, the stage adds nothing in this block.
+    units[-1, ERROR_UNIT], units[-1, STEP] = -first_unit * is_useful, units[-1, STEP] * is_useful
 
 
 @compile_kernel()

@@ -8,6 +8,11 @@ with its rows along the SIMD lanes:
 - 4-bit codes, four axes a word with the lowest bits first. They denote r' = step (code - 7.5).
 - One word of two norms, each rounded up to a multiple of a unit: that of the stage's *error* r - r'
   in the low byte, and that of the *tail*, which is r on all later axes, in the high byte.
+
+The last axes of real embeddings hold almost no variance. A segment is then *refined*: its last
+stage has codes for the error of its first instead, so that a search reads half as many vectors.
+That stage repeats the previous tail. Its error unit is negative, and its error byte is the decrease
+of the first stage's.
 """
 
 from typing import Any, NamedTuple
@@ -24,8 +29,6 @@ BLOCK_ROWS = BLOCK_LEAVES * LEAF_ROWS
 STAGE_AXES = 64
 CODE_WORDS = STAGE_AXES // WORD_AXES * LEAF_ROWS
 TILE_WORDS = CODE_WORDS + LEAF_ROWS
-# These are read for every leaf: too few leaves fail the first to pay for gaps in the stream.
-DENSE_STAGES = 2
 MIN_UNIT = 2.0**-60  # The product of two units is a normal float32.
 
 # The columns of `WideParts.units`.
@@ -35,20 +38,13 @@ CENTROID_UNIT, MAX_NORM = range(2)
 
 
 class WideParts(NamedTuple):
-    tiles: NDArray[np.uint16]  # See `find_tile`.
+    tiles: NDArray[np.uint16]  # By stage and leaf, so that a stage is read as one stream.
     squares: NDArray[np.float32]  # |y|^2 - |c|^2 at each position; infinite beyond the last row.
     tree_rows: NDArray[np.uint32]  # The row at each position; 0 beyond the last.
     centroids: NDArray[np.int8]  # By block and axis, in multiples of CENTROID_UNIT.
     units: NDArray[np.float32]  # By stage and block.
     scales: NDArray[np.float32]  # By block. MAX_NORM bounds |y|.
-
-
-@compile_kernel(forceinline=True)
-def find_tile(leaf_count: int, stage_count: int, leaf: int, stage: int) -> int:
-    """Return a tile's first word. The dense stages are one stream, and each later one another."""
-    if stage < DENSE_STAGES:
-        return (leaf * min(stage_count, DENSE_STAGES) + stage) * TILE_WORDS
-    return (stage * leaf_count + leaf) * TILE_WORDS
+    is_refined: NDArray[np.uint8]  # One element.
 
 
 @compile_kernel()
@@ -62,7 +58,7 @@ def compute_wide_offsets(row_count: int, dimensions: int) -> tuple[int, ...]:
     centroids = tree_rows + block_count * stage_count * STAGE_AXES
     units = centroids + stage_count * block_count * 3 * 4
     scales = units + block_count * 2 * 4
-    return tiles, squares, tree_rows, centroids, units, scales, scales + -scales % CACHE_LINE_BYTES
+    return tiles, squares, tree_rows, centroids, units, scales, (scales | CACHE_LINE_BYTES - 1) + 1
 
 
 @compile_kernel()
@@ -78,4 +74,5 @@ def view_wide_parts(structure: Any, row_count: int, dimensions: int) -> WidePart
         structure[tree_rows:centroids].view(np.int8).reshape(block_count, -1),
         structure[centroids:units].view(np.float32).reshape(-1, block_count, 3),
         structure[units:scales].view(np.float32).reshape(block_count, 2),
+        structure[scales : scales + 1],
     )

@@ -28,12 +28,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
-from topicring.index.search.layout import CACHE_LINE_BYTES, WORD_AXES
+from topicring.index.search.layout import WORD_AXES, allocate_aligned
+from topicring.index.search.tree import encode_entry, partition_rows
 from topicring.index.search.wide_layout import (
     BLOCK_LEAVES,
     CENTROID_UNIT,
     CODE_WORDS,
-    DENSE_STAGES,
     ERROR_UNIT,
     LEAF_ROWS,
     MAX_NORM,
@@ -41,8 +41,8 @@ from topicring.index.search.wide_layout import (
     STAGE_AXES,
     STEP,
     TAIL_UNIT,
+    TILE_WORDS,
     WideParts,
-    find_tile,
     view_wide_parts,
 )
 
@@ -56,18 +56,38 @@ TERM_COUNT = 5
 _UNIT, _WEIGHT_SUM, _STAGE_NORM, _TAIL_NORM, _ROUNDING = range(TERM_COUNT)
 
 _MAX_WEIGHT_SUM = 4060  # Rounding adds at most STAGE_AXES / 2.
+_PREFETCH_LEAVES = 64
 _UNORDERED = {"reassoc", "contract"}
 
 
-@compile_kernel()
+@compile_kernel(fastmath=_UNORDERED)
+def _rotate_query(
+    vector: bytes, mean: NDArray[np.float32], matrix: NDArray[np.float32]
+) -> NDArray[np.float32]:
+    """`mean` is empty if there is no rotation. With cold caches, BLAS takes thrice as long."""
+    query = np.frombuffer(vector, np.float32)
+    centered, rotated = np.empty(len(query), np.float32), np.empty(len(query), np.float32)
+    for axis in range(len(query)):
+        rotated[axis] = centered[axis] = query[axis] - mean[axis] if len(mean) else query[axis]
+    for row in range(len(mean)):
+        total = np.float32(0)
+        for axis in range(len(mean)):
+            total += matrix[row, axis] * centered[axis]
+        rotated[row] = total
+    return rotated
+
+
+@compile_kernel(nogil=True)
 def round_query(
-    rotated: NDArray[np.float32],
+    vector: bytes,
+    mean: NDArray[np.float32],
+    matrix: NDArray[np.float32],
     rounded: NDArray[np.float32],
-    factors: NDArray[np.int16],
     terms: NDArray[np.float64],
-) -> None:
-    """Fill z, its terms, and its factors for each axis and lane. All are padded to whole stages."""
-    tail_square = rounding_square = 0.0
+) -> NDArray[np.int16]:
+    """Fill z and its terms, and return its factors for each axis and lane, in whole stages."""
+    factors: NDArray[np.int16] = allocate_aligned(2 * len(rounded) * LEAF_ROWS).view(np.int16)
+    rotated, tail_square, rounding_square = _rotate_query(vector, mean, matrix), 0.0, 0.0
     for stage in range(len(terms) - 1, -1, -1):
         first, total = stage * STAGE_AXES, 0.0
         for axis in range(first, min(first + STAGE_AXES, len(rotated))):
@@ -88,6 +108,7 @@ def round_query(
         terms[stage, _TAIL_NORM] = math.sqrt(tail_square)
         terms[stage, _ROUNDING] = math.sqrt(rounding_square)  # Of this stage and the later ones.
         tail_square += square
+    return factors
 
 
 @compile_kernel(nogil=True, fastmath=_UNORDERED)
@@ -96,16 +117,17 @@ def measure_centroids(
     row_count: int,
     rounded: NDArray[np.float32],
     centroid_squares: NDArray[np.float32],
-) -> None:
-    """Compute |c - z|^2 for each block."""
+) -> float:
+    """Compute |c - z|^2 for each block, and return the lowest."""
     parts = view_wide_parts(structure, row_count, len(rounded))
-    centroids, scales = parts.centroids, parts.scales
+    centroids, scales, lowest = parts.centroids, parts.scales, np.inf
     for block in range(len(centroids)):
         square, unit = np.float32(0), scales[block, CENTROID_UNIT]
         for axis in range(len(rounded)):
             difference = np.float32(centroids[block, axis]) * unit - rounded[axis]
             square += difference * difference
-        centroid_squares[block] = square
+        centroid_squares[block], lowest = square, min(lowest, float(square))
+    return lowest
 
 
 @compile_kernel(nogil=True)
@@ -113,57 +135,64 @@ def scan_blocks(
     structure: NDArray[np.uint8],
     states: NDArray[np.uint8],
     is_sparse: bool,
-    blocks: NDArray[np.int64],
     centroid_squares: NDArray[np.float32],
+    span: tuple[int, int],
+    shell: tuple[float, float],
     factors: NDArray[np.int16],
     terms: NDArray[np.float64],
     rotation_error: float,
     radius: float,
     segment: int,
 ) -> tuple[bytes, float, int]:
-    """Return the live rows of `blocks` that may be within the Euclidean `radius`, as candidates.
+    """Return the live rows that may be within the Euclidean `radius`, as candidates.
 
-    Also return their lowest estimate, and the number of tiles that were read. If the live rows are
-    sparse, it pays to look them up first.
+    Also return their lowest estimate, and the number of tiles that were read. This scans the blocks
+    in `span` with `shell[0] < |c - z|^2 <= shell[1]`. If the live rows are sparse, it pays to look
+    them up first.
     """
     parts = view_wide_parts(structure, len(states), len(terms) * STAGE_AXES)
     squares, tree_rows = parts.squares, parts.tree_rows
-    leaves, count = np.empty(len(blocks) * BLOCK_LEAVES, np.int64), 0
+    first_block, stop_block = span[0], min(span[1], len(parts.scales))
+    leaves, count = np.empty((stop_block - first_block) * BLOCK_LEAVES, np.int64), 0
     limits = np.empty(len(parts.scales), np.float32)
-    for block in blocks:
+    for block in range(first_block, stop_block):
+        if not shell[0] < centroid_squares[block] <= shell[1]:
+            continue
         slack, margin = _compute_margins(parts, block, terms, rotation_error)
         limits[block] = (radius + slack) ** 2 + margin - centroid_squares[block]
         first = block * BLOCK_LEAVES
         for leaf in range(first, min(first + BLOCK_LEAVES, len(squares) // LEAF_ROWS)):
             leaves[count] = leaf
             count += 1
-    memory: Any = np.empty((count + 2) * LEAF_ROWS * 4, np.uint8)
-    memory = memory[-np.int64(memory.ctypes.data) % CACHE_LINE_BYTES :]  # Aligned for SIMD.
+    memory = allocate_aligned((8 * count + 2) * LEAF_ROWS)
     scores = memory[: 2 * LEAF_ROWS].view(np.int16)
     sums = memory[2 * LEAF_ROWS : (4 * count + 2) * LEAF_ROWS].view(np.float32)
+    next_sums = memory[(4 * count + 2) * LEAF_ROWS : (8 * count + 2) * LEAF_ROWS].view(np.float32)
     if is_sparse:
         count = _select_live_rows(parts, states, leaves, count, sums)
-    first = tile_count = 0
-    while count and first < len(terms):
-        stop = first + 1 if first else min(DENSE_STAGES, len(terms))
-        tile_count += count * (stop - first)
-        has_sums = is_sparse or first > 0
-        count = _scan_stages(
-            parts, (first, stop), has_sums, leaves, count, factors, terms, limits, scores, sums
+    tile_count = 0
+    for stage in range(len(terms)):
+        tile_count += count
+        has_sums = is_sparse or stage > 0
+        count = _scan_stage(
+            parts, stage, has_sums, leaves, count, factors, terms, limits, scores, sums, next_sums
         )
-        first = stop
+        sums, next_sums = next_sums, sums
     candidates, candidate_count = np.empty(count * LEAF_ROWS, CANDIDATE_DTYPE), 0
-    lowest = np.inf
+    tiles, last, lowest = parts.tiles, len(terms) - 1, np.inf
     for index in range(count):
         leaf, block = leaves[index], leaves[index] // BLOCK_LEAVES
         slack, margin = _compute_margins(parts, block, terms, rotation_error)
+        tail_scale = 2 * _get_tail_norm(parts, terms, last) * parts.units[last, block, TAIL_UNIT]
+        first_norm = (last * (len(squares) // LEAF_ROWS) + leaf) * TILE_WORDS + CODE_WORDS
         for lane in range(min(len(states) - leaf * LEAF_ROWS, LEAF_ROWS)):
-            total = sums[np.uint64(index * LEAF_ROWS + lane)]  # The last stage has no tail.
+            tail = tail_scale * (tiles[np.uint64(first_norm + lane)] >> 8)
+            total = sums[np.uint64(index * LEAF_ROWS + lane)] - tail
             if total <= limits[block] and states[tree_rows[leaf * LEAF_ROWS + lane]]:
                 square = np.float64(total) + centroid_squares[block]
                 candidate = candidates[candidate_count]
                 candidate.bound = max(math.sqrt(max(square - margin, 0.0)) - slack, 0.0) ** 2
-                candidate.estimate = square + _sum_errors(parts, leaf, lane, terms)
+                candidate.estimate = square + tail + _sum_errors(parts, leaf, lane, terms)
                 candidate.segment, candidate.row = segment, tree_rows[leaf * LEAF_ROWS + lane]
                 candidate_count, lowest = candidate_count + 1, min(lowest, candidate.estimate)
     return candidates[:candidate_count].tobytes(), lowest, tile_count
@@ -206,22 +235,31 @@ def _compute_margins(
 
 
 @compile_kernel(forceinline=True)
+def _find_query_stage(parts: WideParts, stage: int) -> int:
+    """Return the stage of z whose axes the codes of `stage` have."""
+    return 0 if parts.is_refined[0] and stage == len(parts.units) - 1 else stage
+
+
+@compile_kernel(forceinline=True)
+def _get_tail_norm(parts: WideParts, terms: NDArray[np.float64], stage: int) -> float:
+    return float(terms[min(stage, len(terms) - 1 - parts.is_refined[0]), _TAIL_NORM])
+
+
+@compile_kernel(forceinline=True)
 def _sum_errors(parts: WideParts, leaf: int, lane: int, terms: NDArray[np.float64]) -> float:
     """Return what the error norms have subtracted from a row's bound."""
     leaf_count, total = len(parts.squares) // LEAF_ROWS, 0.0
     for stage in range(len(terms)):
-        level = (
-            parts.tiles[find_tile(leaf_count, len(terms), leaf, stage) + CODE_WORDS + lane] & 0xFF
-        )
+        level = parts.tiles[(stage * leaf_count + leaf) * TILE_WORDS + CODE_WORDS + lane] & 0xFF
         unit = parts.units[stage, leaf // BLOCK_LEAVES, ERROR_UNIT]
-        total += 2 * level * unit * terms[stage, _STAGE_NORM]
+        total += 2 * level * unit * terms[_find_query_stage(parts, stage), _STAGE_NORM]
     return total
 
 
 @compile_kernel(fastmath={"contract"})
-def _scan_stages(
+def _scan_stage(
     parts: WideParts,
-    stages: tuple[int, int],
+    stage: int,
     has_sums: bool,
     leaves: NDArray[np.int64],
     count: int,
@@ -230,50 +268,68 @@ def _scan_stages(
     limits: NDArray[np.float32],
     scores: NDArray[np.int16],
     sums: NDArray[np.float32],
+    next_sums: NDArray[np.float32],
 ) -> int:
-    """Add `stages` to the sums of `count` leaves. Move those that remain to the front; count them.
+    """Add a stage to the sums of `count` leaves. Move those that remain to the front; count them.
 
     A sum is a row's bound without |c - z|^2 and the tail. Unless it `has_sums`, it is the square.
     """
-    tiles, units, squares, kept_count = parts.tiles, parts.units, parts.squares, 0
+    tiles, squares, units = parts.tiles, parts.squares, parts.units[stage]
+    first_tile, query_stage = stage * (len(squares) // LEAF_ROWS), _find_query_stage(parts, stage)
+    first_factor, kept_count, sink = query_stage * STAGE_AXES * LEAF_ROWS, 0, 0
+    offset = np.int16(-8 * terms[query_stage, _WEIGHT_SUM])
+    half_sum = np.float32(terms[query_stage, _WEIGHT_SUM] / 2)
+    code_factor = np.float32(-2 * terms[query_stage, _UNIT])
+    error_factor = np.float32(-2 * terms[query_stage, _STAGE_NORM])
+    tail_factor = np.float32(-2 * _get_tail_norm(parts, terms, stage))
+    previous_sums = sums if has_sums else squares
     for index in range(count):
-        leaf, is_kept = leaves[index], False
-        block, first_sum = np.uint64(leaf // BLOCK_LEAVES), kept_count * LEAF_ROWS
-        for lane in range(len(scores)):  # LLVM would unroll a constant count, and not vectorize it.
-            if has_sums:
-                sums[np.uint64(first_sum + lane)] = sums[np.uint64(index * LEAF_ROWS + lane)]
-            else:
-                sums[np.uint64(first_sum + lane)] = squares[np.uint64(leaf * LEAF_ROWS + lane)]
-        for signed_stage in range(*stages):
-            first_word = find_tile(len(squares) // LEAF_ROWS, len(terms), leaf, signed_stage)
-            stage, first_factor = np.uint64(signed_stage), signed_stage * STAGE_AXES * LEAF_ROWS
-            offset = np.int16(-8 * terms[stage, _WEIGHT_SUM])
-            for lane in range(LEAF_ROWS):
-                word, factor = first_word + lane, first_factor + lane
-                scores[lane] = (
-                    offset
-                    + _score_words(tiles, word, factors, factor, 0)
-                    + _score_words(tiles, word, factors, factor, 4)
-                    + _score_words(tiles, word, factors, factor, 8)
-                    + _score_words(tiles, word, factors, factor, 12)
-                )
-            half_sum = np.float32(terms[stage, _WEIGHT_SUM] / 2)
-            code_scale = np.float32(-2 * terms[stage, _UNIT] * units[stage, block, STEP])
-            error_scale = np.float32(
-                -2 * terms[stage, _STAGE_NORM] * units[stage, block, ERROR_UNIT]
+        if index % _PREFETCH_LEAVES == 0:
+            stop = min(index + _PREFETCH_LEAVES, count)
+            sink += _prefetch_tiles(tiles, first_tile, leaves, index, stop)
+        leaf = leaves[index]
+        block, first_word = np.uint64(leaf // BLOCK_LEAVES), (first_tile + leaf) * TILE_WORDS
+        for lane in range(LEAF_ROWS):
+            word, factor = first_word + lane, first_factor + lane
+            scores[lane] = (
+                offset
+                + _score_words(tiles, word, factors, factor, 0)
+                + _score_words(tiles, word, factors, factor, 4)
+                + _score_words(tiles, word, factors, factor, 8)
+                + _score_words(tiles, word, factors, factor, 12)
             )
-            tail_scale = np.float32(-2 * terms[stage, _TAIL_NORM] * units[stage, block, TAIL_UNIT])
-            limit, is_kept = limits[block], False
-            for lane in range(LEAF_ROWS):
-                norms = tiles[np.uint64(first_word + CODE_WORDS + lane)]
-                total = sums[np.uint64(first_sum + lane)]
-                total += code_scale * (np.float32(scores[lane]) + half_sum)
-                total += error_scale * np.float32(np.uint8(norms))
-                sums[np.uint64(first_sum + lane)] = total
-                is_kept |= total + tail_scale * np.float32(np.uint8(norms >> 8)) <= limit
+        code_scale, error_scale = (
+            code_factor * units[block, STEP],
+            error_factor * units[block, ERROR_UNIT],
+        )
+        tail_scale, limit, is_kept = tail_factor * units[block, TAIL_UNIT], limits[block], False
+        first_sum = (index if has_sums else leaf) * LEAF_ROWS
+        for lane in range(LEAF_ROWS):
+            norms = tiles[np.uint64(first_word + CODE_WORDS + lane)]
+            total = previous_sums[np.uint64(first_sum + lane)]
+            total += code_scale * (np.float32(scores[lane]) + half_sum)
+            total += error_scale * np.float32(np.uint8(norms))
+            next_sums[np.uint64(kept_count * LEAF_ROWS + lane)] = total
+            is_kept |= total + tail_scale * np.float32(np.uint8(norms >> 8)) <= limit
         leaves[np.uint64(kept_count)] = leaf
         kept_count += is_kept
+    scores[0] = sink  # Or LLVM would remove the reads.
     return kept_count
+
+
+@compile_kernel(forceinline=True)
+def _prefetch_tiles(
+    tiles: NDArray[np.uint16], first_tile: int, leaves: NDArray[np.int64], index: int, stop: int
+) -> int:
+    """Sum the words of each run of leaves. Only so short a loop gets the memory's bandwidth."""
+    total = np.uint16(0)
+    while index < stop:
+        first, index = leaves[index], index + 1
+        while index < stop and leaves[index] == leaves[index - 1] + 1:
+            index += 1
+        for word in range((leaves[index - 1] + 1 - first) * TILE_WORDS):
+            total = np.uint16(total + tiles[np.uint64((first_tile + first) * TILE_WORDS + word)])
+    return int(total)
 
 
 @compile_kernel(forceinline=True)
@@ -286,3 +342,26 @@ def _score_words(tiles: Any, word: int, factors: Any, factor: int, first: int) -
             weight = factors[np.uint64(factor + ((first + index) * WORD_AXES + axis) * LEAF_ROWS)]
             score = np.int16(score + np.int16(packed >> 4 * axis) * weight)
     return score
+
+
+@compile_kernel()
+def take_candidates(
+    data: bytes, square_radius: float, max_estimate: float, max_count: int
+) -> tuple[bytes, bytes]:
+    """Return the candidates with the lowest estimates below `max_estimate`, and the others.
+
+    Those beyond the radius are in neither.
+    """
+    candidates = np.frombuffer(data, CANDIDATE_DTYPE)
+    indices, entries = np.empty(len(candidates), np.uint32), np.empty(len(candidates), np.int64)
+    count = due_count = 0
+    for index, candidate in enumerate(candidates):
+        if candidate.bound <= square_radius:
+            entries[count] = encode_entry(np.float32(candidate.estimate), index)
+            count, due_count = count + 1, due_count + (candidate.estimate < max_estimate)
+    due_count = min(due_count, max_count)
+    partition_rows(indices[:count], entries[:count], due_count)
+    ordered = np.empty(count, CANDIDATE_DTYPE)
+    for index in range(count):
+        ordered[index] = candidates[indices[index]]
+    return ordered[:due_count].tobytes(), ordered[due_count:].tobytes()

@@ -10,25 +10,25 @@ import math
 import struct
 import sys
 from collections.abc import Iterable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.interval import Interval
-from topicring.curve.jit import bind_on_first_call
+from topicring.curve.jit import bind_on_first_call, compile_kernel
 from topicring.curve.rotation import Rotation
 from topicring.index import keys
 from topicring.index.search import wide_scan
 from topicring.index.search.distance import find_rows_within
-from topicring.index.search.layout import CACHE_LINE_BYTES
 from topicring.index.search.searcher import BEFORE_ALL_ROWS, HIT_DTYPE, SearchSegment
-from topicring.index.search.wide_encoding import rotate_vectors
-from topicring.index.search.wide_layout import BLOCK_ROWS, LEAF_ROWS, STAGE_AXES
+from topicring.index.search.wide_layout import BLOCK_ROWS, STAGE_AXES
 from topicring.index.search.wide_scan import CANDIDATE_DTYPE, TERM_COUNT
 from topicring.model.vectors import MAX_MAGNITUDE
 
-SPAN_BLOCKS = 64  # About 1 MB is read of them.
+SPAN_BLOCKS = 96  # About 1.5 MB is read of them.
+_FIRST_SHELL_BLOCKS = 4
+_SHELL_GROWTH = 8
 _SEED_BLOCKS = 32
 # Candidates wait for the final radius unless they are likely hits, or this many.
 _MAX_WAITING_BYTES = 8192 * CANDIDATE_DTYPE.itemsize
@@ -40,13 +40,37 @@ _SQUARE_MARGIN = 1 + 2.0**-40
 _TILE_WORK = 5
 _READ_WORK = 150
 
+_NO_ROTATION = Rotation(
+    np.frombuffer(b"", np.float32), np.frombuffer(b"", np.float32).reshape(0, 0), 0.0
+)
+_CANDIDATE_ROW = struct.Struct("16xqq")  # Its segment and its row.
 _FOUND_ROW = struct.Struct("qd")
 
 _find_boundary_row = bind_on_first_call(keys.find_boundary_row)
 _round_query = bind_on_first_call(wide_scan.round_query)
 _measure_centroids = bind_on_first_call(wide_scan.measure_centroids)
 _scan_blocks = bind_on_first_call(wide_scan.scan_blocks)
+_take_candidates = bind_on_first_call(wide_scan.take_candidates)
 _find_rows_within = bind_on_first_call(find_rows_within)
+
+
+class _Target(NamedTuple):
+    """A segment, as one search scans it."""
+
+    structure: NDArray[np.uint8]
+    states: NDArray[np.uint8]
+    is_sparse: bool
+    centroid_squares: NDArray[np.float32]
+    lowest_square: float
+
+
+@bind_on_first_call
+@compile_kernel()
+def _is_query_valid(vector: bytes) -> bool:
+    is_valid = True
+    for coordinate in np.frombuffer(vector, np.float32):
+        is_valid &= abs(coordinate) <= 2 * MAX_MAGNITUDE
+    return is_valid
 
 
 class WideSearch:
@@ -65,19 +89,19 @@ class WideSearch:
         max_work: int = sys.maxsize,
     ) -> None:
         """This is cheap, and is the only step that can refuse the query."""
-        self._query = np.frombuffer(vector, np.float32)
-        if not np.abs(self._query).max() <= 2 * MAX_MAGNITUDE:
+        if not _is_query_valid(vector):
             raise ValueError(
-                f"vector has a coordinate that is not finite, or is above {MAX_MAGNITUDE:g}"
+                f"vector has a coordinate that is not finite or above {MAX_MAGNITUDE:g}"
             )
         self.segments = segments
         self.work = 0
         self._max_work = max_work
-        self._is_cosine, self._rotation, self._vector = is_cosine, rotation, vector
+        self._is_cosine, self._rotation, self._vector = is_cosine, rotation or _NO_ROTATION, vector
         self.radius = radius  # Once there are k hits, the distance of the last.
         self._k, self._interval, self._after = k, interval, after
         self._hits: list[tuple[float, bytes, int, int]] = []  # With the segment and the row.
-        self._candidates = bytearray()
+        self._candidates = b""
+        self._scanned_square = -math.inf  # The blocks up to this |c - z|^2 have been scanned.
 
     def cancel(self) -> None:
         """End the search early, and without hits. Any thread may call this."""
@@ -92,25 +116,21 @@ class WideSearch:
 
     def start(self) -> None:
         """Prepare the query, and scan the nearest blocks."""
-        stage_count = -(-len(self._query) // STAGE_AXES)
-        rotated = rotate_vectors(self._rotation, self._query[None], len(self._query))[0]
+        stage_count = -(-len(self._vector) // (4 * STAGE_AXES))
         rounded = np.empty(stage_count * STAGE_AXES, np.float32)
-        memory = np.empty(2 * len(rounded) * LEAF_ROWS + CACHE_LINE_BYTES, np.uint8)
-        first = -memory.ctypes.data % CACHE_LINE_BYTES
-        self._factors = memory[first : first - CACHE_LINE_BYTES].view(np.int16)
         self._terms = np.empty((stage_count, TERM_COUNT))
-        _round_query(rotated, rounded, self._factors, self._terms)
-
-        self._states = list(map(self._restrict_states, self.segments))
-        self._first_blocks = [0]  # Of each segment, among the blocks of all.
-        for states, _ in self._states:
-            self._first_blocks.append(self._first_blocks[-1] + -(-len(states) // BLOCK_ROWS))
-        self._centroid_squares = np.empty(self._first_blocks[-1], np.float32)
-        for segment, first in zip(self.segments, self._first_blocks, strict=False):
-            squares = self._centroid_squares[first:]
-            _measure_centroids(segment.structure, len(segment.states), rounded, squares)
-        self._is_due = np.ones(len(self._centroid_squares), np.bool_)
-        self._scan_nearest_blocks()
+        self._factors = _round_query(self._vector, *self._rotation[:2], rounded, self._terms)
+        block_counts = [-(-len(segment.states) // BLOCK_ROWS) for segment in self.segments]
+        squares, first = np.empty(sum(block_counts), np.float32), 0
+        self._targets: list[_Target] = []
+        for segment, block_count in zip(self.segments, block_counts, strict=True):
+            own_squares, first = squares[first : first + block_count], first + block_count
+            lowest = _measure_centroids(
+                segment.structure, len(segment.states), rounded, own_squares
+            )
+            states, is_sparse = self._restrict_states(segment)
+            self._targets.append(_Target(segment.structure, states, is_sparse, own_squares, lowest))
+        self._scan_nearest_blocks(np.sort(squares))
 
     def _restrict_states(self, segment: SearchSegment) -> tuple[NDArray[np.uint8], bool]:
         """Return the states of the rows to search, and whether those are sparse."""
@@ -123,42 +143,40 @@ class WideSearch:
             states[kept] = segment.states[kept]
         return states, int(np.count_nonzero(states)) < _SPARSE_SHARE * len(states)
 
-    def _scan_nearest_blocks(self) -> None:
-        order, stop = self._centroid_squares.argsort(), 0
-        count = 2 + 2 * self._k // BLOCK_ROWS
-        while stop < len(order) and (stop < _SEED_BLOCKS or self.radius == math.inf):
-            blocks = np.sort(order[stop : stop + count])
-            self._is_due[blocks], stop = False, stop + count
-            cuts, lowest = blocks.searchsorted(self._first_blocks).tolist(), math.inf
-            for index, first in enumerate(self._first_blocks[:-1]):
-                if cuts[index] < cuts[index + 1]:
-                    own_blocks = blocks[cuts[index] : cuts[index + 1]] - first
-                    lowest = min(lowest, self._scan_blocks(index, own_blocks))
+    def _scan_nearest_blocks(self, squares: NDArray[np.float32]) -> None:
+        """Scan growing *shells* of the blocks, whose ascending |c - z|^2 are `squares`."""
+        count, step = 0, _FIRST_SHELL_BLOCKS + 2 * self._k // BLOCK_ROWS
+        while count < len(squares) and (count < _SEED_BLOCKS or self.radius == math.inf):
+            count, step = min(count + step, len(squares)), min(_SHELL_GROWTH * step, SPAN_BLOCKS)
+            shell, lowest = (self._scanned_square, squares.item(count - 1)), math.inf
+            for index, target in enumerate(self._targets):
+                if target.lowest_square <= shell[1]:
+                    span = 0, len(target.centroid_squares)
+                    lowest = min(lowest, self._scan_blocks(index, span, shell))
+            self._scanned_square = shell[1]
             self._check_likely_hits(lowest)
-            count = min(4 * count, SPAN_BLOCKS)
+        self._is_scanned = count == len(squares)
 
-    def scan_span(self, index: int, first_block: int) -> None:
-        """Scan those of SPAN_BLOCKS blocks of segment `index` that `start` has left."""
-        first, stop = self._first_blocks[index : index + 2]
-        is_due = self._is_due[first + first_block : min(first + first_block + SPAN_BLOCKS, stop)]
-        if len(blocks := is_due.nonzero()[0]):
-            self._check_likely_hits(self._scan_blocks(index, blocks + first_block))
+    def scan_span(self, index: int, span: tuple[int, int]) -> None:
+        """Scan the blocks of segment `index` in `span` that `start` has left."""
+        if not self._is_scanned:
+            shell = self._scanned_square, math.inf
+            self._check_likely_hits(self._scan_blocks(index, span, shell))
 
     def finish(self) -> None:
         self._check_candidates(is_final=True)
 
-    def _scan_blocks(self, index: int, blocks: NDArray[np.int64]) -> float:
-        """Add the candidates of `blocks`, and return their lowest estimate."""
+    def _scan_blocks(self, index: int, span: tuple[int, int], shell: tuple[float, float]) -> float:
+        """Add the candidates of some blocks of a segment, and return their lowest estimate."""
         if self.work > self._max_work or self.radius < 0:
             return math.inf
         candidates, lowest, tile_count = _scan_blocks(
-            self.segments[index].structure,
-            *self._states[index],
-            blocks,
-            self._centroid_squares[self._first_blocks[index] :],
+            *self._targets[index][:4],
+            span,
+            shell,
             self._factors,
             self._terms,
-            self._rotation.error if self._rotation else 0.0,
+            self._rotation.error,
             math.sqrt(self._compute_square_radius()),
             index,
         )
@@ -176,25 +194,22 @@ class WideSearch:
 
     def _check_candidates(self, is_final: bool) -> None:
         """Read candidates in batches, lowest estimate first: all, or while they are likely hits."""
-        candidates = np.frombuffer(self._candidates, CANDIDATE_DTYPE)
-        candidates = candidates[candidates["bound"] <= self._compute_square_radius()]
-        candidates = candidates[candidates["estimate"].argsort()]
-        batch_rows = max(self._k, _MIN_FINAL_READ_ROWS if is_final else 0)
-        while len(candidates) and self.work <= self._max_work:
-            count, limit = min(batch_rows, _MAX_READ_ROWS), self._compute_square_radius()
-            if not is_final:
-                count = int(candidates["estimate"][:count].searchsorted(limit))
-            if not count:
+        max_count = max(self._k, _MIN_FINAL_READ_ROWS if is_final else 0)
+        while self._candidates and self.work <= self._max_work:
+            square_radius = self._compute_square_radius()
+            max_count = min(max_count, _MAX_READ_ROWS)
+            batch, self._candidates = _take_candidates(
+                self._candidates, square_radius, math.inf if is_final else square_radius, max_count
+            )
+            if not batch:
                 break
-            batch, candidates = candidates[:count], candidates[count:]
-            self._check_rows(batch[batch["bound"] <= limit].tolist())
-            batch_rows *= 2
-        self._candidates = bytearray(candidates.tobytes())
+            self._check_rows(batch)
+            max_count *= 2
 
-    def _check_rows(self, candidates: list[tuple[float, float, int, int]]) -> None:
-        self.work += _READ_WORK * len(candidates)
+    def _check_rows(self, candidates: bytes) -> None:
+        self.work += _READ_WORK * (len(candidates) // _CANDIDATE_ROW.size)
         rows_by_segment: dict[int, list[int]] = {}
-        for _, _, index, row in candidates:
+        for index, row in _CANDIDATE_ROW.iter_unpack(candidates):
             rows_by_segment.setdefault(index, []).append(row)
         hits = self._hits
         for index, rows in rows_by_segment.items():
@@ -223,11 +238,9 @@ def run_pass(searches: Sequence[WideSearch]) -> None:
             users.setdefault(id(segment.structure), []).append((search, index))
     for pairs in users.values():
         search, index = pairs[0]
-        for first_block in range(
-            0, -(-len(search.segments[index].keys) // BLOCK_ROWS), SPAN_BLOCKS
-        ):
+        for first in range(0, -(-len(search.segments[index].keys) // BLOCK_ROWS), SPAN_BLOCKS):
             for search, index in pairs:
-                search.scan_span(index, first_block)
+                search.scan_span(index, (first, first + SPAN_BLOCKS))
     for search in searches:
         search.finish()
 
