@@ -23,6 +23,7 @@ class FilePartRequest(msgspec.Struct, frozen=True, array_like=True, forbid_unkno
     sender_id: MemberId
     transfer_id: int  # 0 for the files of the source's checkpoint.
     spans: tuple[tuple[FileRef, int, int], ...]  # Each with an offset and a byte count.
+    is_compressed: bool = False  # Each span of the reply is then a zstd frame.
 
 
 class EntryRequest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

@@ -3,9 +3,10 @@
 import asyncio
 import functools
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from typing import Any
 
+import zstandard
 from msgspec.structs import replace
 
 from topicring.raft.driver.file_methods import FETCH_FILE_PART, FilePartRequest
@@ -60,20 +61,26 @@ class FileReceiver:
         on_part: Callable[[], None] = lambda: None,
     ) -> dict[FileRef, StoredFile]:
         """Return the files of the last `find_missing_spans`. Fetches and writes overlap."""
-        fetches: deque[tuple[tuple[_Span, ...], asyncio.Task[list[bytes]]]] = deque()
+        fetches: deque[tuple[FilePartRequest, asyncio.Task[list[bytes]]]] = deque()
         try:
             while spans or fetches:
                 while spans and len(fetches) < fetcher.max_concurrency:
-                    part_request = replace(request, spans=_take_spans(spans, fetcher.max_bytes))
+                    part_request = replace(
+                        request,
+                        spans=_take_spans(spans, fetcher.max_bytes),
+                        is_compressed=fetcher.is_slow,
+                    )
                     fetch = asyncio.ensure_future(fetcher.fetch_part(FETCH_FILE_PART, part_request))
-                    fetches.append((part_request.spans, fetch))
-                part_spans, fetch = fetches.popleft()
+                    fetches.append((part_request, fetch))
+                part_request, fetch = fetches.popleft()
                 parts = await fetch
-                if [len(part) for part in parts] != [count for _, _, count in part_spans]:
+                get_size = zstandard.frame_content_size if part_request.is_compressed else len
+                byte_counts = [count for _, _, count in part_request.spans]
+                if list(map(get_size, parts)) != byte_counts:
                     raise CorruptDataError(f"{fetcher.source.name} sent other spans than requested")
-                fetcher.record_part(byte_count := sum(map(len, parts)))
+                fetcher.record_part(byte_count := sum(byte_counts))
                 write = self._disk.write_files(
-                    functools.partial(self._write_parts, part_spans, parts)
+                    functools.partial(self._write_parts, part_request, parts)
                 )
                 self._writes.append((write, byte_count))
                 await self._wait_for_writes(_MAX_UNWRITTEN_BYTES)
@@ -93,12 +100,12 @@ class FileReceiver:
         ):
             await self._writes.popleft()[0]
 
-    def _write_parts(self, spans: Sequence[_Span], parts: list[bytes], store: FileStore) -> None:
-        for (ref, offset, byte_count), part in zip(spans, parts, strict=True):
+    def _write_parts(self, request: FilePartRequest, parts: list[bytes], store: FileStore) -> None:
+        for (ref, offset, byte_count), part in zip(request.spans, parts, strict=True):
             if offset and ref not in self._writers:
                 return  # An earlier write has failed.
             writer = self._writers.pop(ref)[0] if offset else store.create_file()
-            writer.write(part)
+            writer.write(zstandard.decompress(part) if request.is_compressed else part)
             if offset + byte_count < ref.byte_count:
                 self._writers[ref] = writer, offset + byte_count
             elif (file := writer.finish()).ref == ref:

@@ -26,6 +26,7 @@ _SMALL_PART_BYTES = 512 << 10
 _TARGET_BYTES_PER_SECOND = 50 << 20
 _MAX_PART_GROWTH = 8
 _MAX_CONCURRENCY = 4
+_MAX_COMPRESSED_BYTES_PER_SECOND = 20 << 20
 _RECONNECT_DELAY = 0.2
 # A transfer waits for its next part for as long as it has run, within these bounds.
 MIN_STALL_TIMEOUT = 2.0
@@ -48,7 +49,7 @@ class PartFetcher:
         self._endpoint = endpoint
         self._min_stall_timeout = min_stall_timeout
         self._started_at = runtime.get_time()
-        self._duration = self._round_trip = math.inf
+        self._duration = self._round_trip = self._bytes_per_second = math.inf
 
     @property
     def elapsed(self) -> float:
@@ -59,6 +60,11 @@ class PartFetcher:
         """On a fast link, the threads and the encryption of both peers then work at once."""
         is_fast = self.max_bytes >= _SMALL_PART_BYTES and self._duration < _PART_DURATION / 2
         return _MAX_CONCURRENCY if is_fast else 1
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether the link, and not a core, limits the rate, so that compression gains time."""
+        return self._bytes_per_second < _MAX_COMPRESSED_BYTES_PER_SECOND
 
     async def fetch_part(self, method: Method[Request, Reply], request: Request) -> Reply:
         """Ask again only after a connection has failed, so that no part is in flight twice."""
@@ -82,6 +88,7 @@ class PartFetcher:
     def record_part(self, byte_count: int) -> None:
         """Size the next part from the last one, which had `byte_count` bytes."""
         self.byte_count += byte_count
+        self._bytes_per_second = self.byte_count / max(self.elapsed, 1e-6)
         max_bytes = min(
             int(byte_count * min(_PART_DURATION / self._duration, _MAX_PART_GROWTH)),
             max(int(self._round_trip * _TARGET_BYTES_PER_SECOND), _SMALL_PART_BYTES),

@@ -13,6 +13,8 @@ import math
 import threading
 from collections.abc import Iterable, Iterator
 
+import zstandard
+
 from topicring.model.errors import InvalidRequestError, OverloadedError, UnavailableError
 from topicring.model.ring import VOTER_COUNT, Member, MemberId, PeerInfo
 from topicring.model.versions import PROTOCOL_VERSION_6
@@ -39,6 +41,7 @@ from topicring.storage.errors import CorruptDataError, DiskFailedError, DiskFull
 from topicring.storage.files import FileRef, FileStore, MemoryFileStore, StoredFile, write_file
 
 MAX_TRANSFERS = 8
+_PART_COMPRESSION_LEVEL = 1
 # Over all transfers of one source. A stream counts before compression.
 _MAX_STREAM_BYTES_PER_SECOND = 200 << 20
 _MAX_FILE_BYTES_PER_SECOND = 600 << 20
@@ -196,6 +199,8 @@ class SnapshotSource:
             parts = [files[ref].read_at(offset, count) for ref, offset, count in request.spans]
             for ref, offset, count in request.spans[-1:]:
                 files[ref].prefetch(offset + count, MAX_PART_BYTES)
+            if request.is_compressed:
+                return [zstandard.compress(part, _PART_COMPRESSION_LEVEL) for part in parts]
             return parts
 
         with self._keep_transfer(transfer):
