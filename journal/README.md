@@ -58,6 +58,8 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Upgrades without a common stop](rolling-upgrades.md)
 - [Storage faults, transfers and the disk reserve](storage-faults.md)
 - [Storage layout](storage-layout.md)
+- [The log as a plain file, and storage in the simulator](log-file.md)
+- [Copies, catching up, repairs and splits by files](copies-by-files.md)
 - [A logout deleted the watermark](unlinked-watermark.md)
 
 ## Membership and balancing

@@ -5,8 +5,10 @@ import math
 
 import pytest
 
+from tests.support.replica import list_keys
 from tests.support.simulation.faults.directories import FILE_DAMAGES
 from tests.support.simulation.script import run_script
+from topicring.curve.interval import KEY_SPACE
 
 OPTIONS = {"initial_row_count": 2000, "request_rate": 10.0, "has_small_files": True}
 
@@ -67,6 +69,23 @@ def test_members_with_damage_repair_themselves_from_the_only_intact_one():
         await wait_for_repair(controller, nodes)
 
     run_script(damage_most_voters, [5], **OPTIONS)
+
+
+def test_registering_the_rows_again_ends_damage_that_every_member_has():
+    async def damage_all_voters(controller):
+        nodes = controller.get_voters(controller.get_group_ids()[0])
+        client, rows = controller.client, nodes[0].replica.state.table.scan(KEY_SPACE, 1000)
+        for node in nodes:
+            await damage_files(controller, node)
+        await asyncio.sleep(120)
+        assert all("damaged_copy" in node.peer.get_status().faults for node in nodes)
+        for key in list_keys(rows):
+            await controller.send_write(client.create_update(key), nodes[0])
+        await wait_for_repair(controller, nodes)
+        await asyncio.sleep(30)
+        assert not any("damaged_copy" in node.peer.get_status().faults for node in nodes)
+
+    run_script(damage_all_voters, [3], **OPTIONS | {"request_rate": 0.0, "initial_row_count": 200})
 
 
 def test_damaged_copy_stays_until_there_is_space_for_its_repair():

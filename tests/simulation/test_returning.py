@@ -9,6 +9,7 @@ from topicring.balancing import placement
 from topicring.balancing.placement import ABSENT_AFTER
 from topicring.raft.core import tracker
 from topicring.raft.driver import download
+from topicring.storage import log_history
 
 _ABSENCE = ABSENT_AFTER + 10.0
 
@@ -105,7 +106,8 @@ async def test_absent_peer_is_removed_once_the_log_is_trimmed_past_it(controller
         await asyncio.sleep(5.0)
         assert get_absent_names(controller) == ["p5"]
         leader = get_leader(controller)
-        await leader.process.run(leader.replica.log.request_checkpoint())  # It exceeds the state.
+        with mock.patch.object(log_history, "_MAX_FILE_COUNT", 0):
+            await leader.process.run(leader.replica.log.request_checkpoint())
         await asyncio.sleep(5.0)
     assert len(get_leader(controller).replica.log.configuration.members) == 5
 

@@ -74,8 +74,9 @@ class DiskImage:
     def load_quarantined(self, name):
         return self._open_store().load_quarantined(name)
 
-    def count_bytes(self):
-        return sum(len(value) for value in self.tree.values() if isinstance(value, bytes))
+    def count_bytes(self, prefix=""):
+        values = (value for path, value in self.tree.items() if path.startswith(prefix))
+        return sum(len(value) for value in values if isinstance(value, bytes))
 
     def _open_file_system(self):
         file_system = SimulatedFileSystem(random.Random(0))

@@ -55,6 +55,7 @@ class Exchange:
         self.fabric = Fabric(scheduler)
         self.monitor = OwnershipMonitor()
         self.counters = collections.Counter()
+        self.kept_copy_bytes = collections.Counter()  # By node: copies that no peer may delete.
         self.traffic = {}
         self.hosts = []
         self.nodes = {}  # By name, without the decommissioned ones.

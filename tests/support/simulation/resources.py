@@ -61,6 +61,9 @@ class ResourceLimits:
             self._limits[node] = [size * self._rng.choice(_LIMIT_RATIOS) for _ in range(2)]
         limits = (int(min(max(limit, self._min_limit), 1 << 50)) for limit in self._limits[node])
         node.drive.max_bytes, max_memory_bytes = limits
+        node.drive.max_bytes += (
+            4 * self._exchange.kept_copy_bytes.get(node, 0) // 3
+        )  # And its margin.
         if node.peer:
             used_bytes = node.replica.machine.estimate_size().memory_bytes if node.replica else 0
             free_bytes = max_memory_bytes - used_bytes

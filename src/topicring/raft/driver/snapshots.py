@@ -81,7 +81,7 @@ class SnapshotManager:
         self.entry_source.limit_old_logs(space)
         # A job's own files must not call for the next checkpoint.
         is_low = self._schedule.record_space(None if is_job_running else space)
-        return is_low or bool(self._disk.list_damaged_files())
+        return is_low or bool(self._disk.list_damaged_files() or self.repair_warning.message)
 
     def request_checkpoint(self) -> int:
         """Return the number to pass to `wait_for_checkpoint`."""
@@ -95,8 +95,10 @@ class SnapshotManager:
         if now >= self._next_damage_check:
             self._next_damage_check = now + _DAMAGE_CHECK_PERIOD
             self._has_damage = bool(self._disk.list_damaged_files())
-            if not self._has_damage and now < self._node.local.lease.expiry:
-                self.downloader.drop_files()  # It has caught up without them.
+            if not self._has_damage:
+                self.repair_warning.clear()
+                if now < self._node.local.lease.expiry:
+                    self.downloader.drop_files()  # It has caught up without them.
         return (
             self._needs_checkpoint(now)
             or self._needs_download()
@@ -203,8 +205,6 @@ class SnapshotManager:
                 "peer running, and check the other members and the space under --data-dir"
             )
             self._next_damage_check = self._runtime.get_time() + _REPAIR_RETRY_DELAY
-        else:
-            self.repair_warning.clear()
         self._has_damage = False
 
     async def _replace_checkpoint(self) -> None:
@@ -248,4 +248,3 @@ class SnapshotManager:
     def _install_state(self, point: SnapshotPoint, state: object) -> None:
         self._applier.install_state(point, state)
         self._schedule.begin_checkpoint()
-        self.repair_warning.clear()
