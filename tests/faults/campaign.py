@@ -244,7 +244,11 @@ async def inject_faults(exchange, fault_names, seed):
 async def run_campaign(options):
     institutions = [f"institution-{i % options.institutions}" for i in range(options.hosts)]
     exchange = await NamespaceExchange.create(
-        options.peers, options.output_directory, institutions, options.upgrade_from
+        options.peers,
+        options.output_directory,
+        institutions,
+        options.upgrade_from,
+        options.dimensions,
     )
     try:
         await exchange.wait_until_healthy()
@@ -265,6 +269,9 @@ def main():
     parser.add_argument("--peers", type=int, default=21)
     parser.add_argument("--hosts", type=int, default=7)
     parser.add_argument("--institutions", type=int, default=7, help="under 5 means quorum reads")
+    parser.add_argument(
+        "--dimensions", type=int, help="of a fitted exchange; default: 16, unfitted"
+    )
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES, help="default: each one once")
     parser.add_argument(

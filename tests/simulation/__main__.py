@@ -46,6 +46,7 @@ def run_seed(overrides, is_logging, seed):
 )
 @click.option("--rows", "initial_row_count", type=click.IntRange(0), help="Initial descriptors.")
 @click.option("--dimensions", type=click.IntRange(2, 1024), help="Above 32, vectors are wide.")
+@click.option("--fitted/--unfitted", "is_fitted", default=None, help="To a sample.")
 @click.option("--duration", type=click.FloatRange(1), help="Virtual seconds of load and faults.")
 @click.option("--rate", "request_rate", type=click.FloatRange(0.001), help="Requests a second.")
 @click.option("--fault-gap", "mean_fault_gap", type=click.FloatRange(0.01), help="Mean seconds.")

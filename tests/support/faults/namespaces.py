@@ -6,6 +6,7 @@ bridge, so clients reach every host during a partition.
 
 import asyncio
 import itertools
+import json
 import shutil
 import signal
 import subprocess
@@ -17,7 +18,7 @@ from pathlib import Path
 from tests.support.faults.exchange import Exchange, fetch_json, run_command, wait_until
 from tests.support.faults.history import History, create_header, save_history
 from tests.support.faults.skewed_clock import build_program, set_clock_offset
-from tests.support.faults.workload import Workload, create_topics
+from tests.support.faults.workload import BOUNDS, Workload, create_sample, create_topics
 
 FOUNDER_COUNT = 5
 
@@ -135,10 +136,23 @@ class NamespaceExchange(Exchange):
     """`close` deletes the data directories, and leaves the history and the logs."""
 
     @classmethod
-    async def create(cls, peer_count, output_directory, institutions, python=sys.executable):
+    async def create(
+        cls, peer_count, output_directory, institutions, python=sys.executable, dimensions=None
+    ):
+        """With `dimensions`, the exchange has that many, and is fitted to the workload's topics."""
         (output_directory / "data").mkdir(parents=True)
         cluster = NamespaceCluster(output_directory / "data", institutions, python)
-        await cluster.run_admin_command("init")
+        options = []
+        if dimensions:
+            sample_path = cluster.directory / "sample.jsonl"
+            rows = (
+                json.dumps({"source": str(index), "vector": vector})
+                for index, vector in enumerate(create_sample(dimensions).tolist())
+            )
+            sample_path.write_text("\n".join(rows))
+            options = ["--dimensions", dimensions, "--sample", sample_path, "--bounds", *BOUNDS]
+            options += "--expected-peers", peer_count
+        await cluster.run_admin_command("init", *options)
         cluster.token = await cluster.run_admin_command(
             "issue-token", "--publisher", "faults", "--write-rate", 0
         )

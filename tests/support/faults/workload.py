@@ -21,6 +21,8 @@ FINAL_WRITE_SHARE = 0.25
 # The share of writes that are also followed by queries with options.
 OPTION_QUERY_SHARE = 0.25
 TOPIC_COUNT = 64
+BOUNDS = (-1.0, 2.0)
+SPREAD = 0.1  # Of a topic, relative to that of the topics.
 DRIFT_TOPIC_COUNT = 6
 DRIFT_BATCH_SIZE = 100
 DRIFT_BATCH_INTERVAL = 0.1
@@ -32,6 +34,15 @@ def create_topics(manifest):
     return np.random.default_rng(0).uniform(*manifest["bounds"], shape)
 
 
+def create_sample(dimensions):
+    """Return vectors near the topics of an exchange with BOUNDS, to fit it to."""
+    topics, rng = (
+        create_topics({"dimensions": dimensions, "bounds": BOUNDS}),
+        np.random.default_rng(1),
+    )
+    return rng.normal(rng.choice(topics, 2000), SPREAD * np.std(topics))
+
+
 class Workload:
     max_operations_in_flight = 256
     write_row_counts = (1, 1, 1, 4)
@@ -41,7 +52,7 @@ class Workload:
         self.recorder = recorder
         self.topics = topics
         self.skipped_count = 0
-        self._spread = 0.1 * float(np.std(topics[:10_000]))
+        self._spread = SPREAD * float(np.std(topics[:10_000]))
         self._random = np.random.default_rng(seed)
         self._option_random = self._random.spawn(1)[0]
         self._source_prefix = f"urn:faults:{uuid.uuid4().hex[:12]}"

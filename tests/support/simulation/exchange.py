@@ -11,12 +11,12 @@ from tests.support.simulation.history import ViolationError
 from tests.support.simulation.host import Host
 from tests.support.simulation.interface import Shaper
 from tests.support.simulation.invariants import OwnershipMonitor
+from tests.support.simulation.manifests import build_scenario_manifest
 from tests.support.simulation.network import Fabric, SimulatedNetwork
 from tests.support.simulation.node import Node
 from tests.support.simulation.runtime import SimulatedRuntime
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.membership.founding import bootstrap_ring
-from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import MAX_CLOCK_DRIFT, VOTER_COUNT, Member, PeerInfo, generate_id
 from topicring.raft.driver.startup import create_founder
@@ -46,12 +46,7 @@ class Exchange:
     def __init__(self, scheduler, scenario):
         self.scheduler = scheduler
         self.scenario = scenario
-        self.manifest = Manifest(
-            exchange_id="simulation",
-            dimensions=scenario.dimensions,
-            metric=scenario.metric,
-            group_size=scenario.group_size,
-        )
+        self.manifest = build_scenario_manifest(scenario)
         self.fabric = Fabric(scheduler)
         self.monitor = OwnershipMonitor()
         self.counters = collections.Counter()

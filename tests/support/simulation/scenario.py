@@ -9,6 +9,7 @@ from tests.support.simulation.recoveries import RECOVERY_FAULTS
 from tests.support.simulation.rollbacks import ROLLBACK_FAULTS
 
 MIN_BYTES_PER_SECOND = 1.25e6  # The documented minimum bandwidth.
+WIDE_DIMENSIONS = 72  # Two stages of the wide kernel.
 
 
 @dataclass(frozen=True)
@@ -29,6 +30,7 @@ class Scenario:
     hourly_churn: float = (
         0.0  # The fraction of peers that join, leave or die permanently each hour.
     )
+    is_fitted: bool = False  # To a sample of other topics than those of the workload.
     is_restored: bool = False  # Start from the disks of a ring that has already split.
     is_key_set_fixed: bool = False  # Only the initial rows are updated, deleted and restored.
     uniform_fraction: float = 0.0  # Of the vectors. The others are skewed.
@@ -81,10 +83,17 @@ def generate_scenario(seed, extra_faults=(), **overrides):
         scenario = replace(scenario, isolated_faults=(), recovery_fault=None)
     else:
         scenario = _draw_storage(_draw_operators(_draw_constraints(scenario, rng)))
+        scenario = _draw_layout(scenario)
     scenario = replace(scenario, **overrides)
     if scenario.recovery_fault:  # It restores any disk, or lets peers return that were given up.
         scenario = replace(scenario, trusted_fraction=0.0)
     return replace(scenario, faults=(*scenario.faults, *extra_faults))
+
+
+def _draw_layout(scenario):
+    rng = random.Random(f"{scenario.seed}/layouts")
+    dimensions = WIDE_DIMENSIONS if rng.random() < 0.15 else scenario.dimensions
+    return replace(scenario, dimensions=dimensions, is_fitted=rng.random() < 0.3)
 
 
 def _draw_storage(scenario):
