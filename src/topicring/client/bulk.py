@@ -35,8 +35,10 @@ from topicring.model.errors import (
     TopicringError,
 )
 
-# Even rows of the largest valid size keep such a batch below the body limit.
+# A batch that exceeds the body limit, as one with large metadata can, is sent in halves.
 DEFAULT_BATCH_SIZE = 5_000
+# Ends a batch of wide vectors at about 10 MB of JSON, which a peer accepts well within a deadline.
+MAX_BATCH_COORDINATES = 500_000
 DEFAULT_CONCURRENCY = 4
 # At a write rate below the default, concurrent batches hold at most this many seconds of it.
 MAX_PENDING_SECONDS = 4
@@ -216,6 +218,8 @@ class BulkWrite:
                 batch.record_error(error)
                 self._finish_batch(batch)
                 return None
+            if len(items) * len(getattr(items[0], "vector", None) or ()) >= MAX_BATCH_COORDINATES:
+                break
         batch = _Batch(first_row, len(items))
         batch.items = items
         return batch if items else None

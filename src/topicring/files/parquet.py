@@ -15,6 +15,7 @@ from topicring.files.formats import BATCH_ROW_COUNT, InvalidFileError
 from topicring.files.records import RecordReader
 
 _NAT_COUNT = -(2**63)
+_MAX_BATCH_COORDINATES = 1 << 19  # Each becomes a Python object.
 
 
 class ParquetReader(RecordReader):
@@ -49,7 +50,8 @@ class ParquetReader(RecordReader):
         names = [field.name for field in fields.values()]
         duration_names = _find_duration_columns(file, fields.values())
         _check_logical_types(file, set(names) - duration_names)
-        for batch in file.iter_batches(BATCH_ROW_COUNT, columns=names, use_threads=False):
+        batch_rows = min(BATCH_ROW_COUNT, _MAX_BATCH_COORDINATES // self._exchange.dimensions)
+        for batch in file.iter_batches(batch_rows, columns=names, use_threads=False):
             columns: list[Iterable[Any]] = [itertools.repeat(None)] * len(layout.names)
             for index, field in fields.items():
                 array = batch[field.name]

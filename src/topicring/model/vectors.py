@@ -20,6 +20,7 @@ MAX_MAGNITUDE = 1e15
 # A stored unit vector is within this tolerance, so registering it again keeps its id.
 UNIT_NORM_TOLERANCE = 1e-6
 
+_BLOCK_COORDINATES = 1 << 16
 _FLOAT32 = np.dtype(np.float32)
 _POSITIVE_ZERO = np.float32(0.0)
 _NEGATIVE_ZERO_BYTES = struct.pack("f", -0.0)
@@ -98,7 +99,8 @@ def _convert_valid_array(values: object) -> NDArray[Any] | None:
         array = array.astype(np.float64)
     if array.dtype.kind != "f" or array.size == 0:
         return None
-    return array if float(np.abs(array).max()) <= MAX_MAGNITUDE else None  # False for NaN.
+    is_valid = -MAX_MAGNITUDE <= float(array.min()) <= float(array.max()) <= MAX_MAGNITUDE
+    return array if is_valid else None  # False for NaN.
 
 
 def _convert_coordinates(values: object, dimensions: int) -> NDArray[np.float64]:
@@ -143,8 +145,12 @@ def _round_coordinates(array: NDArray[Any]) -> Vectors:
 
 
 def _normalize_vectors(vectors: Vectors) -> Vectors:
-    exact = vectors.astype(np.float64)
-    # Unlike `sum`, `cumsum` adds in axis order on every machine, and ids depend on the result.
-    norms = np.sqrt((exact * exact).cumsum(axis=-1)[..., -1:])
-    norms[np.abs(norms - 1.0) <= UNIT_NORM_TOLERANCE] = 1.0
-    return _round_coordinates(exact / norms)
+    """Normalise in place, in blocks, because the float64 copies of a wide sample are large."""
+    block_rows = _BLOCK_COORDINATES // vectors.shape[1]
+    for start in range(0, len(vectors), block_rows):
+        exact = vectors[start : start + block_rows].astype(np.float64)
+        # Unlike `sum`, `cumsum` adds in axis order on every machine, and ids depend on the result.
+        norms = np.sqrt((exact * exact).cumsum(axis=-1)[..., -1:])
+        norms[np.abs(norms - 1.0) <= UNIT_NORM_TOLERANCE] = 1.0
+        vectors[start : start + block_rows] = _round_coordinates(exact / norms)
+    return vectors

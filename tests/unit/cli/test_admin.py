@@ -44,7 +44,8 @@ def test_init_fits_the_grid_to_a_sample_that_reaches_the_credentials():
     run_command("issue-peer --exchange-dir x --name oslo")
     manifest = Credentials.load(Path("oslo.credentials.json")).manifest
     assert manifest == Authority.load(Path("x")).manifest
-    assert manifest.planes
+    assert manifest.cells and manifest.planes
+    assert Credentials.load(Path("oslo.credentials.json")).format_version == 3
     assert manifest.bounds == (61, 178)
 
 
@@ -164,3 +165,13 @@ def test_operator_commands_load_no_compiler():
     imports = ", ".join(f"topicring.cli.{module}" for module in modules)
     script = f"import sys, {imports}; print('numba' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", script], text=True).strip() == "False"
+
+
+@pytest.mark.parametrize(
+    ("dimensions", "text", "format_version"),
+    [(32, "contacts only the ranges near it", 1), (33, "searches every range", 3)],
+)
+def test_init_states_the_cost_of_the_width(dimensions, text, format_version):
+    assert text in run_command(f"init --exchange-dir x --dimensions {dimensions}").output
+    # Release 0.5.0 refuses format 3.
+    assert Authority.load(Path("x")).issue_peer("oslo").format_version == format_version

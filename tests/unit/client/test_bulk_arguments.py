@@ -7,6 +7,7 @@ from types import MappingProxyType
 import pytest
 
 import topicring
+from topicring.client import bulk
 
 
 @pytest.mark.parametrize("mapping_type", [UserDict, MappingProxyType])
@@ -32,3 +33,16 @@ def test_batches_do_not_compete_for_a_low_write_rate(client_type, authority, ser
     with client_type(server.url, authority.issue_token("alice", write_rate=5)) as client:
         client.register_many([[1, 2, 3]] * 60, [f"s{row}" for row in range(60)], batch_size=20)
     assert running_counts == [1, 1, 1]
+
+
+def test_batch_of_wide_vectors_ends_at_a_number_of_coordinates(client, server, monkeypatch):
+    register, row_counts = server.coordinator.register, []
+
+    async def count_rows(batch, *arguments, **options):
+        row_counts.append(len(batch))
+        return await register(batch, *arguments, **options)
+
+    monkeypatch.setattr(server.coordinator, "register", count_rows)
+    monkeypatch.setattr(bulk, "MAX_BATCH_COORDINATES", 30)
+    assert len(set(client.register_many([[1, 2, 3]] * 25, [f"s{row}" for row in range(25)]))) == 25
+    assert sorted(row_counts) == [5, 10, 10]

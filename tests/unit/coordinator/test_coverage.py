@@ -6,7 +6,10 @@ import numpy as np
 import pytest
 
 from topicring.coordinator.coverage import Coverage, build_partition
+from topicring.curve.cells import encode_cells
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, Interval
+from topicring.curve.paths import list_leaf_paths
+from topicring.curve.tiles import Tiles
 from topicring.model.manifest import Manifest
 
 MANIFEST = Manifest(exchange_id="test", dimensions=2)
@@ -43,3 +46,23 @@ def test_uncovered_intervals_match_a_cell_by_cell_model(seed):
         owner_bounds = [partition.compute_bound(vector, owner) for owner in owners]
         assert owner_bounds == sorted(owner_bounds)
         assert coverage.find_uncovered(partition, radius, 2) == uncovered[:2]
+
+
+def test_bounds_are_tightened_as_far_as_each_radius_needs():
+    rng = np.random.default_rng(0)
+    vectors = rng.normal(size=(40, 8)).astype(np.float32)
+    cells = encode_cells(vectors, -np.square(vectors).sum(axis=1) / 2)
+    edges = Tiles(list_leaf_paths(40)).compute_boundaries(40)
+    manifest = Manifest(exchange_id="test", dimensions=8, cells=cells)
+    partition = build_partition(manifest, list(map(Interval, edges, edges[1:])))
+    for vector in map(bytes, rng.normal(size=(20, 8)).astype(np.float32)):
+        bounds, order = partition.rank_intervals(vector)
+        ranked = [partition.intervals[index] for index in order]
+        radii = {count: (bounds[order[count - 1]] + bounds[order[count]]) / 2 for count in (5, 20)}
+        coverage = Coverage(vector)
+        assert coverage.find_uncovered(partition, math.inf, limit=1) == ranked[:1]
+        for count in (5, 20, 5):
+            assert coverage.find_uncovered(partition, radii[count]) == ranked[:count]
+        assert Coverage(vector).find_uncovered(partition, math.inf, max_ranges=9) == ranked[:9]
+        nearest = Coverage(vector).find_nearest(partition, radii[5], radii[20])
+        assert nearest == (ranked[:5], bounds[order[5]])

@@ -9,16 +9,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.cells import Cells, Floats, encode_cells
-from topicring.curve.fitting.clustering import balance_offsets, cluster_evenly
+from topicring.curve.fitting.clustering import balance_offsets, cluster_evenly, compute_means
 from topicring.curve.fitting.descent import measure_contacts, reduce_fanout
 from topicring.curve.fitting.ordering import improve_order, order_spectrally
 from topicring.curve.fitting.plane_search import Balls
-from topicring.curve.fitting.subdivision import divide_cell
+from topicring.curve.fitting.subdivision import Node, divide_cell
 from topicring.curve.planes import build_plane_type
 
 MAX_CELL_COUNT = 512
 MIN_CELL_ROWS = 64
 MAX_STEP_COUNT = 1000
+# Planes divide nodes down to this many rows, this share of the sample, and this share of a cell.
+MIN_SPLIT_ROWS = 32
+MIN_SPLIT_SHARE = 1 / 500
+MIN_SPLIT_CELL_SHARE = 0.35
 _CLUSTERED_ROWS_PER_CELL = 400
 _CONTACT_BALL_COUNT = 30_000
 _MAX_CELL_BALL_COUNT = 8000
@@ -55,11 +59,16 @@ def fit_short_layout(
 
     cells, planes = Cells.decode(cell_data, dimensions), []
     row_cells = cells.find_cells(vectors.tobytes())
+    means = compute_means(vectors, row_cells, np.tile(origin, (cell_count, 1)))
+    means = np.pad(means, ((1, 1), (0, 0)), "edge")
+    min_share = min(MIN_SPLIT_SHARE, MIN_SPLIT_CELL_SHARE / cell_count)
+    min_row_count = max(MIN_SPLIT_ROWS, min_share * len(vectors))
     for cell, path in enumerate(cells.paths):
         centers, radii = cell_balls[order[cell]]
         members = vectors[row_cells == cell].astype(np.float64)
         near_balls = Balls(origin + unit * centers, unit * radii)
-        planes += divide_cell(path, members, near_balls, len(vectors), cell_count, rng)
+        node = Node(path, members, near_balls, means[cell], means[cell + 2])
+        planes += divide_cell(node, min_row_count, rng)
     planes.sort(key=lambda plane: plane[0])
     return Layout(cell_data, np.array(planes, build_plane_type(dimensions)).tobytes())
 

@@ -1,43 +1,48 @@
 """Dividing a cell by planes, into halves and quarters of about equal size, and then further."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from topicring.curve.fitting.plane_search import Balls, Floats, choose_normal
 from topicring.curve.paths import MAX_DEPTH
 
-MIN_SPLIT_ROWS = 32
-# Planes divide nodes down to this share of the sample, and of a cell.
-MIN_SPLIT_SHARE = 1 / 500
-MIN_SPLIT_CELL_SHARE = 0.35
 # The lower side of a plane gets one of these shares of the rows.
 _SHARES = np.linspace(0.47, 0.53, 61)
 
 Plane = tuple[int, float, Floats]  # The path, the offset and the normal.
 
 
-def divide_cell(
-    path: int,
-    rows: Floats,
-    balls: Balls,
-    sample_size: int,
-    cell_count: int,
-    rng: np.random.Generator,
-) -> list[Plane]:
-    """Return the planes in the cell `path`. `balls` include those that reach it from outside."""
-    min_share = min(MIN_SPLIT_SHARE, MIN_SPLIT_CELL_SHARE / cell_count)
-    min_row_count = max(MIN_SPLIT_ROWS, min_share * sample_size)
-    planes, pending = [], [(path, rows, balls)]
+class Node(NamedTuple):
+    path: int
+    rows: Floats
+    balls: Balls  # Also those that reach the node from outside.
+    # The means of the rows just before and just after the node, in key order.
+    previous_mean: Floats
+    next_mean: Floats
+
+
+def divide_cell(cell: Node, min_row_count: float, rng: np.random.Generator) -> list[Plane]:
+    """Return the planes that divide `cell` into nodes of under `min_row_count` rows.
+
+    A lower side faces the previous node, so that rows that change ranges lie beside their new one.
+    """
+    planes, pending = [], [cell]
     while pending:
-        path, rows, balls = pending.pop()
+        path, rows, balls, previous_mean, next_mean = pending.pop()
         if len(rows) < min_row_count or not len(balls.radii) or path >> MAX_DEPTH:
             continue
         normal, share = choose_normal(rows, balls, _SHARES, rng)
+        if normal @ previous_mean > normal @ next_mean:
+            normal, share = -normal, 1 - share
         heights = rows @ normal
         if (offset := _find_offset(np.sort(heights), share)) is not None:
             planes.append((path, offset, normal))
-            is_upper = heights >= offset
-            pending.append((2 * path, rows[~is_upper], _cut_balls(balls, -normal, -offset)))
-            pending.append((2 * path + 1, rows[is_upper], _cut_balls(balls, normal, offset)))
+            lower, upper = rows[heights < offset], rows[heights >= offset]
+            lower_balls = _cut_balls(balls, -normal, -offset)
+            upper_balls = _cut_balls(balls, normal, offset)
+            pending.append(Node(2 * path, lower, lower_balls, previous_mean, upper.mean(axis=0)))
+            pending.append(Node(2 * path + 1, upper, upper_balls, lower.mean(axis=0), next_mean))
     return planes
 
 
