@@ -205,6 +205,8 @@ class SnapshotManager:
                 "peer running, and check the other members and the space under --data-dir"
             )
             self._next_damage_check = self._runtime.get_time() + _REPAIR_RETRY_DELAY
+        else:
+            self.repair_warning.clear()
         self._has_damage = False
 
     async def _replace_checkpoint(self) -> None:
