@@ -3,7 +3,7 @@
 import numpy as np
 
 from topicring.curve.jit import compile_kernel
-from topicring.index.search.codes import MAX_SCORE_LIMIT, Scores, compute_score_limit
+from topicring.index.search.codes import MAX_SCORE_LIMIT, Frame, Scores, compute_score_limit
 from topicring.index.search.distance import compute_distance, convert_to_euclidean, may_be_within
 from topicring.index.search.hits import offer_row
 from topicring.index.search.layout import LEAF_ROWS, find_lowest_bit
@@ -25,11 +25,7 @@ def count_scores(scores: Scores, score_count: int, limit: int) -> int:
 
 @compile_kernel()
 def add_candidates(
-    state: SearchState,
-    segment: SegmentState,
-    frame: tuple[float, float],
-    error: float,
-    leaf_count: int,
+    state: SearchState, segment: SegmentState, frame: Frame, leaf_count: int
 ) -> None:
     """Add the scored rows of one block that pass the filter, and check any full batch.
 
@@ -41,7 +37,7 @@ def add_candidates(
     batch_size = len(state.hits) + CANDIDATE_BATCH_SIZE
     while True:
         radius = convert_to_euclidean(state.radius, state.is_cosine)
-        limit = compute_score_limit(radius + error, frame, len(state.query))
+        limit = compute_score_limit(radius, frame)
         low, cut, cut_count = added_limit, limit, count_scores(scores, score_count, limit)
         while cut_count > added_count + batch_size and low + 1 < cut:
             middle = (low + cut) >> 1

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
-from topicring.index.search.codes import encode_axis
+from topicring.index.search.codes import MAX_NORM_LEVEL, encode_axis
 from topicring.index.search.edges import encode_edge
 from topicring.index.search.layout import (
     BLOCK_LEAVES,
@@ -37,27 +37,45 @@ def encode_blocks(vectors: Vectors, parts: Parts) -> None:
     coordinates = np.empty(dimensions * stride, np.float32)
     sides = np.empty(2 * BLOCK_LEAVES, np.float32)
     words, square_errors = np.empty(capacity, np.uint16), np.empty(capacity, np.float64)
+    norms = np.empty(capacity, np.float64)
     for block in range(-(-row_count // BLOCK_ROWS)):
         rows = parts.tree_rows[block * BLOCK_ROWS : (block + 1) * BLOCK_ROWS]
         leaf_count = -(-len(rows) // LEAF_ROWS)
         _write_span(parts, block, _gather_rows(vectors, rows, stride, coordinates))
         for index in range(capacity):
-            square_errors[index] = 0.0
+            norms[index] = square_errors[index] = 0.0
         for axis in range(dimensions):
             values = coordinates[axis * stride : axis * stride + leaf_count * LEAF_ROWS]
             low, high = _write_edges(parts, 2 * (block * dimensions + axis), values, sides)
             _write_sides(parts, dimensions, block, axis, low, high)
-            encode_axis(values, low, high - low, axis, words, square_errors)
+            encode_axis(values, low, high - low, axis, words, norms, square_errors)
             if (axis + 1) % WORD_AXES == 0 or axis + 1 == dimensions:
                 first = block * BLOCK_LEAVES * leaf_words + axis // WORD_AXES * LEAF_ROWS
                 for leaf in range(leaf_count):
                     for lane in range(LEAF_ROWS):
                         word = words[np.uint64(lane * leaf_count + leaf)]
                         parts.codes[np.uint64(first + leaf * leaf_words + lane)] = word
-        square_error = 0.0
-        for index in range(capacity):
-            square_error = max(square_error, square_errors[index])
-        parts.errors[block] = math.sqrt(square_error)
+        _write_norms(parts, block, norms[: leaf_count * LEAF_ROWS], square_errors)
+
+
+@compile_kernel()
+def _write_norms(
+    parts: Parts, block: int, norms: NDArray[np.float64], square_errors: NDArray[np.float64]
+) -> None:
+    """Store a block's norms, rounded down, and its units."""
+    levels, leaf_count, max_norm, square_error = parts.norms, len(norms) // LEAF_ROWS, 0.0, 0.0
+    for index in range(len(norms)):
+        max_norm, square_error = (
+            max(max_norm, norms[index]),
+            max(square_error, square_errors[index]),
+        )
+    unit = max_norm / MAX_NORM_LEVEL
+    parts.units[2 * block], parts.units[2 * block + 1] = math.sqrt(square_error), unit
+    inverse_unit = 1 / unit if unit else 0.0
+    for leaf in range(leaf_count):
+        for lane in range(LEAF_ROWS):
+            level = np.int32(norms[np.uint64(lane * leaf_count + leaf)] * inverse_unit)
+            levels[np.uint64(block * BLOCK_ROWS + leaf * LEAF_ROWS + lane)] = level
 
 
 @compile_kernel()

@@ -28,10 +28,11 @@ STAGE_WORDS = LEAF_ROWS * STAGE_AXES // WORD_AXES
 
 class Parts(NamedTuple):
     boxes: NDArray[np.float32]  # See `find_sibling_boxes`.
-    errors: NDArray[np.float64]  # Each block's bound on the quantisation error of its rows.
+    units: NDArray[np.float64]  # Each block's error, and the unit of its norms.
     row_spans: NDArray[np.uint32]  # Each node's lowest and highest row.
     edges: NDArray[np.uint8]  # By block, axis, side and leaf.
     codes: NDArray[np.uint16]  # By leaf, WORD_AXES axes and row. Padded to whole stages.
+    norms: NDArray[np.uint8]  # By position.
     tree_rows: NDArray[np.uint32]  # The row at each position.
 
 
@@ -46,23 +47,25 @@ def compute_part_offsets(row_count: int, dimensions: int) -> tuple[int, ...]:
     block_count, line = -(-row_count // BLOCK_ROWS), CACHE_LINE_BYTES
     node_count = block_count + -(-row_count // BRANCH_ROWS)
     boxes = node_count * 2 * dimensions * 4
-    errors = boxes + block_count * 8
-    spans = -(-(errors + node_count * 2 * 4) // line) * line
+    units = boxes + block_count * 2 * 8
+    spans = -(-(units + node_count * 2 * 4) // line) * line
     edges = spans + block_count * 2 * dimensions * BLOCK_LEAVES
     codes = edges + -(-row_count // LEAF_ROWS) * count_leaf_words(dimensions) * 2
-    return boxes, errors, spans, edges, codes, codes + -(-row_count * 4 // line) * line
+    norms = codes + -(-row_count // line) * line
+    return boxes, units, spans, edges, codes, norms, norms + -(-row_count * 4 // line) * line
 
 
 @compile_kernel()
 def view_parts(structure: Any, row_count: int, dimensions: int) -> Parts:
-    boxes, errors, spans, edges, codes, _ = compute_part_offsets(row_count, dimensions)
+    boxes, units, spans, edges, codes, norms, _ = compute_part_offsets(row_count, dimensions)
     return Parts(
         structure[:boxes].view(np.float32),
-        structure[boxes:errors].view(np.float64),
-        structure[errors:spans].view(np.uint32),
+        structure[boxes:units].view(np.float64),
+        structure[units:spans].view(np.uint32),
         structure[spans:edges],
         structure[edges:codes].view(np.uint16),
-        structure[codes:].view(np.uint32)[:row_count],
+        structure[codes:norms],
+        structure[norms:].view(np.uint32)[:row_count],
     )
 
 

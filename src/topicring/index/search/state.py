@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from topicring.curve.interval import MAX_SHORT_DIMENSIONS
 from topicring.curve.jit import compile_kernel
 from topicring.index.keys import swap_bytes
-from topicring.index.search.codes import FACTOR_COUNT
 from topicring.index.search.layout import (
     BLOCK_LEAVES,
     BLOCK_ROWS,
@@ -37,8 +36,8 @@ _SCRATCH_DTYPE = np.dtype(
         ("masks", np.int64, BRANCH_BLOCKS),  # Each block's columns, and later its leaves.
         # Of the current block.
         ("squares", np.float32, BLOCK_LEAVES),
-        ("terms", np.float64, 2 * MAX_SHORT_DIMENSIONS),
-        ("factors", np.int16, FACTOR_COUNT),
+        ("slopes", np.float64, MAX_SHORT_DIMENSIONS),
+        ("factors", np.int16, MAX_SHORT_DIMENSIONS),
         ("leaves", np.uint32, BLOCK_LEAVES),  # Those that were scored.
         ("scores", np.int16, BLOCK_ROWS + MASK_BITS),
         ("candidates", np.uint32, BLOCK_ROWS + CANDIDATE_BATCH_SIZE),
@@ -59,11 +58,12 @@ class SegmentState(structref.StructRefProxy):  # type: ignore[misc]
     start_row: int  # With the next, the rows in the interval of the current search.
     stop_row: int
     is_listed: bool
-    boxes: NDArray[np.float32]  # With the next five, the `Parts`.
-    errors: NDArray[np.float64]
+    boxes: NDArray[np.float32]  # With the next six, the `Parts`.
+    units: NDArray[np.float64]
     row_spans: NDArray[np.uint32]
     edges: NDArray[np.uint8]
     codes: NDArray[np.uint16]
+    norms: NDArray[np.uint8]
     tree_rows: NDArray[np.uint32]
     keys: NDArray[np.uint64]
     vectors: Vectors
@@ -117,10 +117,11 @@ _SEGMENT_TYPE = _SegmentType(
         ("stop_row", types.int64),
         ("is_listed", types.boolean),
         ("boxes", types.float32[::1]),
-        ("errors", types.float64[::1]),
+        ("units", types.float64[::1]),
         ("row_spans", types.uint32[::1]),
         ("edges", types.uint8[::1]),
         ("codes", types.uint16[::1]),
+        ("norms", types.uint8[::1]),
         ("tree_rows", types.uint32[::1]),
         ("keys", _KEYS_TYPE),
         ("vectors", types.Array(types.float32, 2, "C", readonly=True)),
@@ -176,8 +177,8 @@ def append_segment(
     segment.index, segment.row_count = len(state.segments), len(keys)
     segment.low_prefix, segment.high_prefix = swap_bytes(keys[0, 0]), swap_bytes(keys[-1, 0])
     parts = view_parts(structure, len(keys), vectors.shape[1])
-    segment.boxes, segment.errors, segment.row_spans = parts[:3]
-    segment.edges, segment.codes, segment.tree_rows = parts[3:]
+    segment.boxes, segment.units, segment.row_spans = parts[:3]
+    segment.edges, segment.codes, segment.norms, segment.tree_rows = parts[3:]
     segment.keys, segment.vectors, segment.states = keys, vectors, states
     segment.is_listed, segment.listed_rows = is_listed, listed_rows
     state.branch_count += -(-len(keys) // BRANCH_ROWS)

@@ -15,7 +15,7 @@ from topicring.index.search.wide_layout import compute_wide_offsets
 from topicring.model.vectors import Vectors
 
 # A stored structure of another version is built again.
-STRUCTURE_VERSION = 4
+STRUCTURE_VERSION = 5
 # Up to this width, a search needs the vectors in memory.
 MAX_HOT_DIMENSIONS = MAX_SHORT_DIMENSIONS
 

@@ -20,9 +20,11 @@ from topicring.index.search.candidates import (
 )
 from topicring.index.search.codes import (
     MAX_SCORE_LIMIT,
-    compute_factors,
+    compute_frame,
     compute_score_limit,
-    score_leaf,
+    load_stage_factors,
+    score_norm,
+    score_stage,
 )
 from topicring.index.search.distance import (
     compute_box_distances,
@@ -43,11 +45,12 @@ from topicring.index.search.layout import (
     find_sibling_boxes,
 )
 from topicring.index.search.state import HIT_DTYPE, MASK_BITS, SearchState, SegmentState
+from topicring.index.spans import to_int64
 
 _SEGMENT_WORK = 100
 # A *round* of blocks shares its cache misses, but selects all its leaves with the same radius.
-_FIRST_BOUNDED_ROUND_BLOCKS = 8
-_ROUND_GROWTH = 3
+# A search without a radius therefore begins with a round of one block.
+_ROUND_GROWTH = 2
 _LINE_WORDS = CACHE_LINE_BYTES // 2
 
 
@@ -68,7 +71,7 @@ def find_nearest_rows(
         state.query, state.hits = np.empty(len(vector) // 4, np.float64), np.empty(k, HIT_DTYPE)
     decode_query(vector, state.query)
     state.hit_count, state.radius, state.work, state.max_work = 0, radius, 0, max_work
-    state.round_blocks = 1 if radius == np.inf else _FIRST_BOUNDED_ROUND_BLOCKS
+    state.round_blocks = 1 if radius == np.inf else BRANCH_BLOCKS
     state.after_distance = after_distance
     if after_distance >= 0:
         state.after_key = np.frombuffer(after_key, np.uint64).reshape(-1, KEY_BYTES // 8)
@@ -238,46 +241,62 @@ def _score_round_rows(
     state: SearchState, segment: SegmentState, branch: int, first: int, stop: int
 ) -> None:
     """Score the selected leaves of `siblings[first:stop]`, and check the rows that pass."""
-    scratch = state.scratch[0]
-    query, boxes, siblings, masks = state.query, segment.boxes, scratch.siblings, scratch.masks
+    scratch, query, boxes = state.scratch[0], state.query, segment.boxes
+    siblings, masks, leaves, scores = (
+        scratch.siblings,
+        scratch.masks,
+        scratch.leaves,
+        scratch.scores,
+    )
     first_node, block_count = find_sibling_boxes(segment.row_count, branch)
-    codes, errors, leaf_words, sink = segment.codes, segment.errors, count_leaf_words(len(query)), 0
+    codes, norms, units = segment.codes, segment.norms, segment.units
+    leaf_words, sink = count_leaf_words(len(query)), 0
     for rank in range(first, stop):
         sibling = siblings[np.uint64(rank)]
         block, mask = branch * BRANCH_BLOCKS + sibling, masks[np.uint64(sibling)]
-        sink += errors[np.uint64(block)] > 0
+        sink += units[np.uint64(2 * block)] > 0
         while mask:
-            word, mask = (
-                (block * BLOCK_LEAVES + find_lowest_bit(mask)) * leaf_words,
-                mask & mask - 1,
-            )
+            leaf, mask = block * BLOCK_LEAVES + find_lowest_bit(mask), mask & mask - 1
+            word, sink = leaf * leaf_words, sink + norms[np.uint64(leaf * LEAF_ROWS)]
             sink += codes[np.uint64(word)] + codes[np.uint64(word + _LINE_WORDS)]
             if leaf_words > STAGE_WORDS:
                 word += STAGE_WORDS
                 sink += codes[np.uint64(word)] + codes[np.uint64(word + _LINE_WORDS)]
     state.sink = sink
-    leaves, scores, factors, terms = scratch.leaves, scratch.scores, scratch.factors, scratch.terms
-    packed_factors, distances = factors.view(np.int64), scratch.block_distances
     for rank in range(first, stop):
         sibling = siblings[np.uint64(rank)]
-        if not _can_node_improve(state, segment, first_node + sibling, distances[sibling]):
+        distance = scratch.block_distances[np.uint64(sibling)]
+        if not _can_node_improve(state, segment, first_node + sibling, distance):
             continue
         block, first_side = branch * BRANCH_BLOCKS + sibling, 2 * len(query) * first_node + sibling
-        frame = compute_factors(query, boxes, first_side, block_count, terms, packed_factors)
-        leaf_count = 0
-        for stage in range(leaf_words // STAGE_WORDS):
-            mask, leaf_count = masks[np.uint64(sibling)], 0
-            while mask:
-                leaf, mask = block * BLOCK_LEAVES + find_lowest_bit(mask), mask & mask - 1
-                word = leaf * leaf_words + stage * STAGE_WORDS
-                score_leaf(codes, word, stage, factors, scores, leaf_count * LEAF_ROWS)
-                leaves[np.uint64(leaf_count)] = leaf
-                leaf_count += 1
+        block_units = units[np.uint64(2 * block)], units[np.uint64(2 * block + 1)]
+        frame = compute_frame(
+            query, boxes, first_side, block_count, block_units, scratch.slopes, scratch.factors
+        )
+        mask, leaf_count = masks[np.uint64(sibling)], 0
+        constant, norm_factor = np.int16(frame.constant), np.uint16(frame.norm_factor)
+        factors = load_stage_factors(scratch.factors, to_int64(0))
+        while mask:
+            leaf, mask = block * BLOCK_LEAVES + find_lowest_bit(mask), mask & mask - 1
+            for lane in range(LEAF_ROWS):
+                scores[np.uint64(leaf_count * LEAF_ROWS + lane)] = (
+                    constant
+                    + score_norm(norms[np.uint64(leaf * LEAF_ROWS + lane)], norm_factor)
+                    + score_stage(codes, leaf * leaf_words + lane, factors)
+                )
+            leaves[np.uint64(leaf_count)] = leaf
+            leaf_count += 1
+        for stage in range(1, leaf_words // STAGE_WORDS):
+            factors = load_stage_factors(scratch.factors, stage)
+            for index in range(leaf_count):
+                word = leaves[index] * leaf_words + stage * STAGE_WORDS
+                for lane in range(LEAF_ROWS):
+                    score = score_stage(codes, word + lane, factors)
+                    scores[np.uint64(index * LEAF_ROWS + lane)] += score
         for lane in range(MASK_BITS):
             scores[np.uint64(leaf_count * LEAF_ROWS + lane)] = MAX_SCORE_LIMIT + 1
-        radius, error = convert_to_euclidean(state.radius, state.is_cosine), errors[block]
-        limit = compute_score_limit(radius + error, frame, len(query))
+        limit = compute_score_limit(convert_to_euclidean(state.radius, state.is_cosine), frame)
         if count_scores(scores, leaf_count * LEAF_ROWS, limit):
-            add_candidates(state, segment, frame, error, leaf_count)
+            add_candidates(state, segment, frame, leaf_count)
     if state.candidate_count:
         check_positions(state, segment)
