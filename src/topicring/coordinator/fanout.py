@@ -187,9 +187,17 @@ class Fanout(Generic[Request, Reply]):
             self._arm_timer(now, now)
 
     def close(self) -> None:
-        if self._callback is None:
+        """End the read without a call of its callback."""
+        if self._callback is not None:
+            self._callback = lambda _: None
+            self._finish_read([])
+
+    def _finish_read(self, outcome: Outcome) -> None:
+        callback, self._callback = self._callback, None
+        if callback is None:
+            if isinstance(outcome, Exception):
+                raise outcome  # The callback itself has failed.
             return
-        self._callback = None
         if self._timer is not None:
             self._timer.cancel()
         if self._verifier is not None:
@@ -199,13 +207,7 @@ class Fanout(Generic[Request, Reply]):
         if (on_close := self.on_close) is not None:
             self.on_close = None
             on_close()
-
-    def _finish_read(self, outcome: Outcome) -> None:
-        if (callback := self._callback) is not None:
-            self.close()
-            callback(outcome)
-        elif isinstance(outcome, Exception):
-            raise outcome  # The callback itself has failed.
+        callback(outcome)
 
     def _ensure_failover(self) -> Failover:
         if self._failover is None:

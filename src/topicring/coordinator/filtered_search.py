@@ -11,7 +11,7 @@ from typing import Any
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.fair_queue import Flow
 from topicring.coordinator.fanout import Fanout
-from topicring.coordinator.search import SearchPlan
+from topicring.coordinator.search import AnswerCallback, SearchPlan
 from topicring.curve.interval import Interval
 from topicring.model.errors import InvalidRequestError, OverloadedError
 from topicring.model.query import ClientQuery
@@ -70,7 +70,13 @@ class FilteredSearchPlan(SearchPlan):
         self._claim = claim
         self._has_time_bound = any(clause.times for clause in query.filter)
         self._needed_count = self._last_batch_size = 0
-        self._fanout: Fanout[Any, Any] | None = None  # None in a batch.
+
+    def start(self, timeout: float, callback: AnswerCallback) -> Fanout[Any, Any]:
+        context, self._callback = self._context, callback
+        self._fanout = fanout = Fanout(context, self, context.filtered_search_hedge_delay, timeout)
+        fanout.attempts = [] if self.query.is_explained else None
+        self._claim.resume_search, fanout.on_close = fanout.resume_plan, self._release_claim
+        return fanout.start(self._finish_search)
 
     def is_wide(self, range_count: int) -> bool:
         return range_count >= WIDE_RANGE_COUNT and len(self.hits) < self.query.k
@@ -113,8 +119,6 @@ class FilteredSearchPlan(SearchPlan):
         if hits := HITS_DECODER.decode(reply.hits[0]):
             self.merge_hits(hits)
         self.answers.append(answered)
-        if self._fanout is None:
-            return
         claim, open_count = self._claim, self._fanout.count_open_ranges() - 1
         if len(self.hits) == self.query.k or claim.has_only_stragglers(
             self.request_count, open_count
@@ -131,15 +135,9 @@ class FilteredSearchPlan(SearchPlan):
             hits, self.hits = list(nearest.values()), []
         super().merge_hits(hits)
 
-    def _create_fanout(self, timeout: float) -> Fanout[Any, Any]:
-        context = self._context
-        self._fanout = fanout = Fanout(context, self, context.filtered_search_hedge_delay, timeout)
-        self._claim.resume_search, fanout.on_close = fanout.resume_plan, self._release_claim
-        return fanout
-
     def _release_claim(self) -> None:
         self._claim.release_slot()
-        del self._claim, self._fanout  # Breaks the reference cycles.
+        del self._claim  # Breaks a reference cycle.
 
     def _check_versions(self, intervals: Sequence[Interval]) -> None:
         """A member's refusal of a time bound would count as a failure of its range."""

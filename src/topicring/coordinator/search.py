@@ -71,6 +71,9 @@ class SearchPlan(Coverage):
     # Until there are k hits, each round asks this many times as many ranges as the last.
     widening_factor = 4
     was_withheld = False  # A round has waited for a slot: see `filtered_search.py`.
+    # Set while the plan runs alone.
+    _fanout: Fanout[Any, Any]
+    _callback: AnswerCallback
 
     def __init__(
         self, context: CoordinatorContext, query: ClientQuery, may_narrow: bool = False
@@ -86,16 +89,14 @@ class SearchPlan(Coverage):
 
     def start(self, timeout: float, callback: AnswerCallback) -> Fanout[Any, Any]:
         """Run this plan alone, without a task or a future. See `Fanout.start` for `callback`."""
-        fanout = self._create_fanout(timeout)
-        if self.query.is_explained:
-            fanout.attempts = []
-
-        def finish_search(outcome: Outcome) -> None:
-            callback(
-                self._conclude_search(fanout, outcome) if isinstance(outcome, list) else outcome
-            )
-
-        return fanout.start(finish_search)
+        context, self._callback = self._context, callback
+        is_small = self.query.k <= MAX_SMALL_K
+        delay = context.search_hedge_delay if is_small else context.large_search_hedge_delay
+        if not delay.durations and context.landmarks.round_trip:
+            delay.record_call(context.landmarks.round_trip)  # Or every first call is hedged.
+        self._fanout = fanout = Fanout(context, self, delay, timeout)
+        fanout.attempts = [] if self.query.is_explained else None
+        return fanout.start(self._finish_search)
 
     def find_needed(self) -> list[Interval]:
         # Without k hits, most ranges may be uncovered. The earlier batches and the next suffice.
@@ -166,23 +167,19 @@ class SearchPlan(Coverage):
             self.hits, missing, peer_count, round_count, self.answers, attempts, has_failed_range
         )
 
-    def _create_fanout(self, timeout: float) -> Fanout[Any, Any]:
-        context = self._context
-        is_small = self.query.k <= MAX_SMALL_K
-        delay = context.search_hedge_delay if is_small else context.large_search_hedge_delay
-        if not delay.durations and context.landmarks.round_trip:
-            delay.record_call(context.landmarks.round_trip)  # Or every first call is hedged.
-        return Fanout(context, self, delay, timeout)
-
-    def _conclude_search(
-        self, fanout: Fanout[Any, Any], unanswered: list[Interval]
-    ) -> QueryAnswer | TopicringError:
-        if unanswered:
+    def _finish_search(self, outcome: Outcome) -> None:
+        fanout, callback = self._fanout, self._callback
+        del self._fanout, self._callback  # Breaks the reference cycles.
+        if not isinstance(outcome, list):
+            callback(outcome)
+            return
+        if outcome:
             busy = find_busy_intervals([fanout], [KEY_SPACE] * self.was_withheld)
             if error := self.find_error(busy, fanout.last_failure):
-                return error
+                callback(error)
+                return
         peer_count, attempts = len(fanout.contacted_names), fanout.attempts or ()
-        return self.build_answer(not unanswered, peer_count, fanout.round_count, attempts)
+        callback(self.build_answer(not outcome, peer_count, fanout.round_count, attempts))
 
     def _find_missing(self, max_ranges: int | None = None) -> list[Interval]:
         partition = self._context.get_partition()
@@ -274,13 +271,11 @@ class SpeculativeSearchPlan(SearchPlan):
             self.merge_hits([hit for hits in withheld.values() for hit in hits])
             withheld.clear()
 
-    def _conclude_search(
-        self, fanout: Fanout[Any, Any], unanswered: list[Interval]
-    ) -> QueryAnswer | TopicringError:
-        if self._predicted_radius < math.inf and not unanswered and self.query.max_ranges is None:
+    def _finish_search(self, outcome: Outcome) -> None:
+        if self._predicted_radius < math.inf and outcome == [] and self.query.max_ranges is None:
             predictor = self._context.radius_predictor
             predictor.record_radius(self.query.k, self._predicted_radius, self.radius)
-        return super()._conclude_search(fanout, unanswered)
+        super()._finish_search(outcome)
 
     def _is_speculative_radius_sufficient(self) -> bool:
         radius = self._speculative_radius

@@ -325,7 +325,11 @@ class Link:
             result = decode(body)
         except Exception as error:
             raise UndecodableBodyError(error) from error
-        self._remove_call(call_id)
+        if self._has_remote_finished:
+            self._remove_call(call_id)
+        else:
+            del self._call_table.calls[call_id]
+            self.pending_count -= 1
         callback = call.callback
         try:
             callback(call.argument, result)

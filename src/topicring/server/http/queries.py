@@ -222,6 +222,7 @@ class QueryHandlers:
             request = call.decoded_body = _QUERY_DECODER.decode(body)
             # Each key has a colon. A body with only these two repeats none, and has no option.
             if request.vector is not None and body.count(b":") == 1 + (b'"k":' in body):
+                call.is_plain = True
                 return estimate_read(request.k)
             check_unique_keys(str(body, "utf-8"))
         except (ValueError, RecursionError):
@@ -236,19 +237,22 @@ class QueryHandlers:
         if request.vector is None or request.like is not None or request.text is not None:
             return False
 
+        is_plain = call.is_plain or not request.has_options()
+
         def finish_query(answer: QueryAnswer | Exception) -> None:
             if isinstance(answer, QueryAnswer):
                 try:
-                    finish_call(call, Response(self._encode_answer(request, answer)))
+                    finish_call(call, Response(self._encode_answer(request, answer, is_plain)))
                 except TooLargeError as error:
                     finish_call(call, error)
             else:
                 finish_call(call, answer)
 
         vector = encode_vector(request.vector, self._manifest.dimensions, self._manifest.metric)
-        query = _build_query(
-            request, vector, compile_filter(request.filter) if request.filter else ()
-        )
+        if call.is_plain:
+            query = ClientQuery(vector, request.k)
+        else:
+            query = _build_query(request, vector, _FilterCompiler().compile_filter(request.filter))
         self._coordinator.start_query(query, call.get_timeout(), call.ticket, finish_query)
         return True
 
@@ -257,7 +261,7 @@ class QueryHandlers:
         request = call.decoded_body or decode_body(_QUERY_DECODER, call.body)
         query = await self._prepare_query(request, call, _FilterCompiler())
         answer = await self._coordinator.query(query, call.get_timeout(), call.ticket)
-        return Response(self._encode_answer(request, answer))
+        return Response(self._encode_answer(request, answer, not request.has_options()))
 
     async def _answer_batch(self, call: RoutedRequest) -> Response:
         """Answer up to 1,000 queries, each on its own terms."""
@@ -269,7 +273,7 @@ class QueryHandlers:
             try:
                 if isinstance(result, TopicringError):
                     raise result
-                parts.append(self._encode_answer(request, result, is_batched=True))
+                parts.append(self._encode_answer(request, result, is_plain=False))
             except TopicringError as error:
                 self._metrics.record_error(error.code)
                 parts.append(encode_json(api.ErrorResponse(describe_error(error))))
@@ -371,7 +375,7 @@ class QueryHandlers:
         return encode_vector(request.vector, self._manifest.dimensions, self._manifest.metric)
 
     def _encode_answer(
-        self, request: api.QueryRequest, answer: QueryAnswer, is_batched: bool = False
+        self, request: api.QueryRequest, answer: QueryAnswer, is_plain: bool
     ) -> bytes:
         counts = answer.peers_contacted, len(answer.searched), answer.rounds
         if request.explain:
@@ -380,7 +384,6 @@ class QueryHandlers:
         else:
             stats = api.QueryStats(*counts)
         # Operators compare the fan-out of plain queries with the one that the grid was fitted for.
-        is_plain = not (is_batched or request.has_options())
         self._metrics.record_query(stats if is_plain else None, answer.has_failed_range)
         return encode_query_response(
             answer.hits if request.fields is None else select_fields(answer.hits, request.fields),

@@ -41,6 +41,7 @@ class RoutedRequest(msgspec.Struct, gc=False):
     client: str = ""  # For its fair share: a token id or an address.
     ticket: Ticket | None = None
     decoded_body: Any = None  # Set if `Operation.decode_body` has decoded it.
+    is_plain: bool = False  # It found only the fields that every request has.
 
     def is_abandoned(self) -> bool:
         return has_client_closed(self.connection.transport)
