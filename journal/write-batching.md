@@ -5,7 +5,7 @@
 On 1,000 peers in groups of 20, a re-harvest of 5,000 rows a second took 16.4 cores, and 500 single writes a second took 8.4. A batch of 750
 random rows puts 15 into each of 50 ranges, and each of those was an append that woke 20 members.
 
-**Method.** One group of 20 real peers gets 1/50 of that load, with Poisson arrivals: 6.7 batches of 15 realistic rows, or 10 single writes, a second. It shared 4 cores of a
+**Method.** `benchmarks/group_writes.py`: one group of 20 real peers gets 1/50 of that load, with Poisson arrivals: 6.7 batches of 15 realistic rows, or 10 single writes, a second. It shared 4 cores of a
 saturated 32-core machine, on which one wake-up of an idle member takes 0.5 to 1 ms. Figures are ms of CPU a second over all members, above the same queries without writes.
 0.5.0 took 325 to 360 for the re-harvest and 210 to 217 for the single writes, which scales to 17 and 10.5 cores.
 

@@ -68,10 +68,10 @@ from topicring.replica.state.deletions import may_change_deletions
 from topicring.replica.writes.checks import compute_max_issue_time_ms
 from topicring.replica.writes.commit import (
     commit_write,
-    relay_write,
     validate_write,
 )
 from topicring.replica.writes.late_writes import find_marked_keys
+from topicring.replica.writes.relay import relay_write
 from topicring.transport.frames import PROTOCOL_VERSION
 
 

@@ -1,4 +1,4 @@
-"""One write in its group: check it, relay it to the leader, wait out a freeze, and commit it."""
+"""One write on its leader: validate it, hold it, wait out a freeze and the queue, and commit it."""
 
 import asyncio
 import contextlib
@@ -11,28 +11,21 @@ from topicring.model.clocks import MAX_CLOCK_OFFSET
 from topicring.model.descriptor import MAX_PUBLISHER_BYTES
 from topicring.model.errors import (
     InvalidRequestError,
-    OutcomeUnknownError,
     UnavailableError,
 )
 from topicring.model.keys import are_keys_ascending
 from topicring.model.request_id import (
     REQUEST_ID_BYTES,
 )
-from topicring.model.ring import Member
 from topicring.protocol.commands import Write, decode_write
-from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.protocol.replica_messages import (
     BULK_BATCHING_PERIOD,
     DeadlinePassed,
     Deletion,
-    Redirect,
     Registration,
     WriteKind,
     WriteReply,
     WriteRequest,
-    WriteResult,
-    build_write_call,
-    get_condition,
 )
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import AppendedWrite, Replica, wait_for_commit
@@ -44,13 +37,8 @@ from topicring.replica.writes.pacing import (
     compute_write_cost,
 )
 from topicring.replica.writes.queue import Ticket
-from topicring.transport.endpoint import Endpoint
+from topicring.replica.writes.relay import RELAYED_TIMEOUT_FRACTION
 
-# The leader times out before the relayed call expires, so that its refusal can still arrive.
-RELAYED_TIMEOUT_FRACTION = 0.85
-# A larger write is relayed on the bulk link, so that it delays no reply to a heartbeat.
-MAX_INLINE_BYTES = 32 << 10
-LEADER_CHECK_DELAY = 0.5
 # A member without a leader holds a write this long. Another member may know one.
 ELECTION_TIMEOUT = 1.0
 # Batches wait while a handoff has this many changed rows left to copy. Otherwise a bulk load can
@@ -178,32 +166,6 @@ def _is_deadline_too_far(request: WriteRequest, wall_time: float) -> bool:
     """Return whether the sender's clock is ahead of `wall_time`, which would hide a delay."""
     timeout = request.timeout / (1.0 if request.may_relay else RELAYED_TIMEOUT_FRACTION)
     return wall_time + timeout + 2 * MAX_CLOCK_OFFSET < request.start_deadline < math.inf
-
-
-async def relay_write(
-    endpoint: Endpoint, replica: Replica, leader: Member, request: WriteRequest
-) -> WriteResult:
-    """Pass `request` to `leader` unchecked. If it cannot be sent, redirect to `leader`."""
-    write, log = request.write, replica.log
-    is_bulk = len(write.rows if isinstance(write, Registration) else write.keys) > MAX_INLINE_BYTES
-    timeout = RELAYED_TIMEOUT_FRACTION * request.timeout
-    relayed = WriteRequest(write, timeout, False, request.batching_period, request.start_deadline)
-    method, relayed = build_write_call(relayed, get_condition(request), is_bulk)
-    call = endpoint.call(leader.peer, method, relayed, request.timeout, request.hold_duration)
-    if not (await asyncio.wait([call], timeout=request.hold_duration + LEADER_CHECK_DELAY))[0]:
-        # This member hears of an election long before the coordinator does.
-        call.add_done_callback(lambda _: log.control_changed.notify_satisfied())
-        await log.control_changed.wait_until(
-            lambda: call.done() or (log.leader or leader).id != leader.id
-        )
-    if not call.done():
-        raise OutcomeUnknownError(f"{leader.peer.name} is no longer the leader")
-    try:
-        return call.result()
-    except NotSentError:
-        return Redirect((), leader.peer)
-    except NoReplyError as error:
-        raise OutcomeUnknownError(str(error)) from None
 
 
 def validate_write(message: Registration | Deletion, dimensions: int) -> Write:
