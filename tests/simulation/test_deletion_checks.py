@@ -77,6 +77,9 @@ async def test_follower_waits_for_a_pending_deletion(controller):
     [group_id] = controller.get_group_ids()
     checker, positions = await start_checker(controller)
     leader, follower, *_ = controller.get_voters(group_id)
+    key = controller.get_key(controller.get_interval(group_id))
+    for _ in range(8):  # Only a steady stream of appends defers the commit notification.
+        await controller.update_key(key, leader)
     await checker.move_source("busy")
     assert follower.replica.machine.pending
     since = LogPosition(group_id, positions[group_id])

@@ -33,6 +33,7 @@ from topicring.replica.state.range_state import WriteRejection
 from topicring.replica.writes.checks import build_expiry_error, check_write
 from topicring.replica.writes.pacing import (
     PACED_BYTES_PER_SECOND,
+    SMALL_BATCHING_PERIOD_PER_MEMBER,
     compute_limited_row_rate,
     compute_write_cost,
 )
@@ -145,7 +146,8 @@ async def _append_in_turn(
 def _get_batching_period(replica: Replica, request: WriteRequest) -> float:
     if request.batching_period and replica.is_serving_queries:
         return BULK_BATCHING_PERIOD
-    return max(replica.batching_policy.get_small_period(), request.batching_period)
+    group_period = SMALL_BATCHING_PERIOD_PER_MEMBER * len(replica.log.configuration.members)
+    return max(replica.batching_policy.get_small_period(), group_period, request.batching_period)
 
 
 def _compute_pacing_duration(replica: Replica, write: Write, cost: int) -> float:
