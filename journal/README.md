@@ -9,6 +9,8 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Mistyped filters](filter-mistakes.md)
 - [Compiling the kernels at the first start](first-start.md)
 - [Reducing the peers that a query contacts](fitted-grid.md)
+- [Cells for short vectors](cells.md)
+- [The layout of wide vectors](wide-layout.md)
 - [Two rounds or a predicted radius](predicted-radius.md)
 - [CPU per query](query-cpu.md)
 - [Fan-out, replica choice and hedging](query-fanout.md)

@@ -18,10 +18,10 @@ MIN_DIMENSIONS = 2
 MAX_DIMENSIONS = 1024
 MIN_GROUP_SIZE = 5
 MAX_GROUP_SIZE = 20
-# Of a sample to which planes are fitted. A larger one is reduced to a random subset.
+# Of a sample to which a grid is fitted. A larger one is reduced to a random subset.
 MIN_SAMPLE_ROWS = 1000
 MAX_SAMPLE_ROWS = 100_000
-# The ring size for which planes are fitted. The default has the ranges of 275 to 1,150 peers.
+# The ring size for which a grid is fitted. The default has the ranges of 275 to 1,150 peers.
 DEFAULT_EXPECTED_PEERS = 1000
 MAX_EXPECTED_PEERS = 100_000
 # The exchange and the queries for which a fit predicts the fan-out.
