@@ -1,17 +1,22 @@
 """The file formats, and the types that their readers share."""
 
-from collections.abc import Callable
+import itertools
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 from topicring.model.errors import InvalidRequestError
+
+if TYPE_CHECKING:
+    from topicring.model.api import Descriptor
 
 FileFormat = Literal["csv", "tsv", "jsonl", "parquet"]
 # Receives the name of the current phase, its completed amount, and its total if that is known.
 ProgressCallback = Callable[[str, int, int | None], None]
 
 BATCH_ROW_COUNT = 10_000
+_MAX_BATCH_COORDINATES = 1 << 19  # Each becomes a Python object.
 GZIP_SUFFIXES = (".gz", ".gzip")
 NA_HINT = "pass --na empty or --na text"
 
@@ -71,3 +76,16 @@ def get_file_format(path: Path) -> FileFormat | None:
 
 def ignore_progress(phase: str, completed: int, total: int | None) -> None:
     """The default ProgressCallback."""
+
+
+def limit_batch_rows(row_count: int, dimensions: int) -> int:
+    """Return `row_count`, or fewer for wide vectors."""
+    return min(row_count, _MAX_BATCH_COORDINATES // max(dimensions, 1))
+
+
+def take_batch(descriptors: Iterator["Descriptor"], max_row_count: int) -> list["Descriptor"]:
+    """Return the next descriptors; none at the end."""
+    if (first := next(descriptors, None)) is None:
+        return []
+    row_count = limit_batch_rows(max_row_count, len(first.vector))
+    return [first, *itertools.islice(descriptors, row_count - 1)]

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterable, Iterator
 import msgspec
 
 from topicring.curve.interval import KEY_BYTES, Interval
-from topicring.files.formats import BATCH_ROW_COUNT, ProgressCallback
+from topicring.files.formats import BATCH_ROW_COUNT, ProgressCallback, take_batch
 from topicring.model.api import Descriptor
 from topicring.model.errors import TopicringError
 
@@ -82,9 +82,11 @@ class ListedRows:
         """Yield non-empty batches in id order."""
         files = *self._proven_files, self._unproven_file
         descriptors = map(_DECODER.decode, heapq.merge(*(file.read_lines() for file in files)))
-        for start in range(0, self.row_count, BATCH_ROW_COUNT):
+        start = 0
+        while batch := take_batch(descriptors, BATCH_ROW_COUNT):
             on_progress("Writing", start, self.row_count)
-            yield list(itertools.islice(descriptors, BATCH_ROW_COUNT))
+            start += len(batch)
+            yield batch
 
 
 class _LineFile:

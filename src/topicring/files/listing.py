@@ -15,7 +15,7 @@ from concurrent.futures import Future
 from topicring.client.sync_client import Client
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
-from topicring.files.formats import BATCH_ROW_COUNT, ProgressCallback
+from topicring.files.formats import BATCH_ROW_COUNT, ProgressCallback, take_batch
 from topicring.files.listed_rows import ListedRows
 from topicring.model import api
 from topicring.model.errors import ErrorReason, InvalidRequestError, UnavailableError
@@ -128,7 +128,7 @@ def _prefetch_batch(descriptors: Iterator[api.Descriptor]) -> Future[list[api.De
 
     def fetch_batch() -> None:
         try:
-            future.set_result(list(itertools.islice(descriptors, BATCH_ROW_COUNT)))
+            future.set_result(take_batch(descriptors, BATCH_ROW_COUNT))
         except BaseException as error:
             future.set_exception(error)
 

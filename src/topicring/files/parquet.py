@@ -11,11 +11,10 @@ from topicring.files.arrow_values import convert_column, is_text
 from topicring.files.columns import Layout, Record
 from topicring.files.export_record import RECORD_NAME
 from topicring.files.field_removal import ANY_FIELD
-from topicring.files.formats import BATCH_ROW_COUNT, InvalidFileError
+from topicring.files.formats import BATCH_ROW_COUNT, InvalidFileError, limit_batch_rows
 from topicring.files.records import RecordReader
 
 _NAT_COUNT = -(2**63)
-_MAX_BATCH_COORDINATES = 1 << 19  # Each becomes a Python object.
 
 
 class ParquetReader(RecordReader):
@@ -50,7 +49,7 @@ class ParquetReader(RecordReader):
         names = [field.name for field in fields.values()]
         duration_names = _find_duration_columns(file, fields.values())
         _check_logical_types(file, set(names) - duration_names)
-        batch_rows = min(BATCH_ROW_COUNT, _MAX_BATCH_COORDINATES // self._exchange.dimensions)
+        batch_rows = limit_batch_rows(BATCH_ROW_COUNT, self._exchange.dimensions)
         for batch in file.iter_batches(batch_rows, columns=names, use_threads=False):
             columns: list[Iterable[Any]] = [itertools.repeat(None)] * len(layout.names)
             for index, field in fields.items():
