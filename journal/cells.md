@@ -71,7 +71,7 @@ Rows other than `embedding` and `topics` predate the facing of planes, which hel
 | `nested` | 2.1 → 1.6 | 1.9 → 1.4 | 2.7 → 2.1 | 3.6 → 2.9 | 2.2 → 1.7 | 2.7 → 2.1 | 4.6 → 3.4 |
 | `scaled` | 1.8 → 1.6 | 1.6 → 1.4 | 2.2 → 2.0 | 2.8 → 2.6 | 1.9 → 1.7 | 2.3 → 2.1 | 2.2 → 1.9 |
 
-Cells have the lower mean in every column, and the tree's fitter was deleted. They lose in two places. The p99 is higher on some data:
+Cells have the lower mean in every column, before rounding, and the tree's fitter was deleted. They lose in two places. The p99 is higher on some data:
 at 50 ranges, 8 against 6 on `dirichlet`, and at k = 200, 17 against 9 there and 23 against 20 on `nested`. And at 12 ranges, a quarter
 of the fitted count, they are up to 7% worse on `uniform`, `dirichlet` and the sentences.
 

@@ -37,6 +37,9 @@ sharpness is not stored: it is 3.5 over the standard deviation of the query's sc
 | Held-out rows, without a sample | 12.4 | 18.9 | 26.9 | 38.1 | 52.2 | 68.2 |
 | Model-written queries, without a sample | 16.8 | 23.8 | 34.2 | 48.3 | 63.0 | 79.4 |
 
+The misses belong to queries that resemble nothing: by fifths of the similarity of their 20th result (0.51 to 0.82), held-out rows find 80, 89, 94, 95 and 99%.
+Their results do lie in 16 ranges, so the limit is what 1,024 centres reveal about a range. Finer summaries would have to come from the ranges themselves.
+
 ## Size
 
 | | Plain float32 | Stored | How |
