@@ -22,7 +22,8 @@ def corrupt_log(data_directory):
 
 
 def corrupt_snapshot(data_directory):
-    flip_bit(*data_directory.glob("replica-*/log"), 0.1)
+    paths = list(data_directory.glob("replica-*/*.file"))
+    flip_bit(max(paths, key=lambda path: path.stat().st_size), 0.9)
 
 
 @pytest.mark.parametrize("has_watermark", [True, False])

@@ -11,6 +11,7 @@ import random
 import re
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from unittest import mock
 from urllib.parse import quote, unquote
 
 import xxhash
@@ -19,7 +20,8 @@ from tests.support.simulation.file_system import File, SimulatedCrash, Simulated
 from topicring.protocol.compression import decompress_command
 from topicring.storage.data_directory import DataDirectory
 from topicring.storage.errors import CorruptDataError
-from topicring.storage.file_store import DiskFileStore
+from topicring.storage.file_store import DiskFile, DiskFileStore
+from topicring.storage.log_file import LogFile
 from topicring.storage.records import FORMAT_VERSION, encode_record
 from topicring.storage.replica_store import LOG_NAME, ReplicaStore
 from topicring.storage.threads import Lane, resolve_future
@@ -89,6 +91,18 @@ class DiskImage:
 
 
 class _DriveFileSystem(SimulatedFileSystem):
+    def __init__(self, host):
+        super().__init__(host.scheduler.create_rng(f"drive {host.name}"))
+        self._scheduler = host.scheduler
+
+    def flip_bit(self, path, bit_index):
+        self._scheduler.has_damaged_disk = True
+        super().flip_bit(path, bit_index)
+
+    def truncate_file(self, path, byte_count):
+        self._scheduler.has_damaged_disk = True
+        super().truncate_file(path, byte_count)
+
     def delete_file(self, path):
         if path != f"/{RESERVE_NAME}":  # It would come back with its full size.
             super().delete_file(path)
@@ -103,7 +117,7 @@ class Drive:
         self.stalled_completions = None  # While writes hang: the callbacks that complete them.
         self.sync_records = []  # (virtual time, bytes) of each durable command, chunk and file.
         self.watermarks = {}  # By the host's boot count, so a reboot loses the current one.
-        self._file_system = _DriveFileSystem(host.scheduler.create_rng(f"drive {host.name}"))
+        self._file_system = _DriveFileSystem(host)
         self._boot_count = host.boot_count  # That of the page cache.
         self.image = DiskImage()
 
@@ -203,6 +217,32 @@ class Drive:
             int(suffix) for start, _, suffix in parts if start == prefix and suffix.isdigit()
         ]
         return [f"/{prefix}-{number}" for number in sorted(numbers)]
+
+
+@contextlib.contextmanager
+def forbid_unexplained_damage(scheduler):
+    """Fail the run if a peer finds damage that no fault has caused. A repair would hide it."""
+    report_damage, build_error = DiskFile.report_damage, LogFile._build_damage_error
+
+    def check_error(error, is_explained):
+        if not is_explained:
+            scheduler.record_failure(scheduler.current_process, "unexplained damage", error)
+        return error
+
+    def check_file(file, reason):
+        node = file.handle.inode
+        is_changed = xxhash.xxh3_128_digest(node.data) != file.ref.digest
+        is_explained = node.is_unreadable or (is_changed and scheduler.has_damaged_disk)
+        return check_error(report_damage(file, reason), is_explained)
+
+    def check_log(log, offset):
+        return check_error(build_error(log, offset), scheduler.has_damaged_disk)
+
+    with (
+        mock.patch.object(DiskFile, "report_damage", check_file),
+        mock.patch.object(LogFile, "_build_damage_error", check_log),
+    ):
+        yield
 
 
 class SimulatedDisk(DataDirectory):

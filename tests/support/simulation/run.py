@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from tests.support.simulation.availability import IsolatedInjector
 from tests.support.simulation.bootstrap import bootstrap_ring_with_crashes
 from tests.support.simulation.cpu import charge_table_operations
+from tests.support.simulation.disk import forbid_unexplained_damage
 from tests.support.simulation.exchange import Exchange
 from tests.support.simulation.injector import FaultInjector
 from tests.support.simulation.invariants import check_rollback, check_stored_rows
@@ -51,7 +52,12 @@ def run_scenario(scenario, log_stream=None, script=None):
     scheduler = Scheduler(scenario.seed)
     exchange = Exchange(scheduler, scenario)
     thresholds = use_small_files() if scenario.has_small_files else contextlib.nullcontext()
-    with capture_logs(scheduler, log_stream), charge_table_operations(scheduler), thresholds:
+    with (
+        capture_logs(scheduler, log_stream),
+        charge_table_operations(scheduler),
+        thresholds,
+        forbid_unexplained_damage(scheduler),
+    ):
         logger.info("%s", scenario)
         scheduler.run((script or run_random_faults)(exchange))
     return Report(
@@ -145,7 +151,8 @@ async def _audit_groups(monitor, history):
         monitor.check_coverage()
         states = monitor.get_owning_states()
         if states:
-            with contextlib.suppress(CorruptDataError):  # The final check reads repaired files.
+            # `forbid_unexplained_damage` checks its cause, and the final check reads the repair.
+            with contextlib.suppress(CorruptDataError):
                 check_stored_rows(history, states[audit_index % len(states)])
 
 

@@ -30,6 +30,7 @@ class Scheduler:
         self.now = 0.0
         self.callback_count = 0
         self.ready = collections.deque()
+        self.has_damaged_disk = False  # A fault has changed stored bytes.
         self.processes = []  # Dead ones included.
         self.trace = xxhash.xxh3_64()
         self._events = []

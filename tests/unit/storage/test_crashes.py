@@ -53,6 +53,11 @@ async def repair_file(disk, stored):
     await disk.repair_file(file, *create_files(disk, b"merged"))
 
 
+async def found_on_staged_files(disk, stored):
+    files = await disk.stage_files(build_merged_snapshot(disk, stored, 1).files)
+    await disk.create(IDENTITY, HardState(1), build_snapshot(1, files=files))
+
+
 OPERATIONS = {
     "append": lambda disk, _: disk.append(HardState(2), build_entries(13, 15, term=2)),
     "large append": lambda disk, _: disk.append(HardState(2), build_entries(13, 16, 2, 9000)),
@@ -70,6 +75,7 @@ OPERATIONS = {
     "retention": lambda disk, stored: disk.save_quarantined(
         StoredReplica(IDENTITY, HardState(2), build_merged_snapshot(disk, stored, 5), [])
     ),
+    "founding": found_on_staged_files,
     "repair": repair_file,
     "quarantine": lambda disk, _: disk.quarantine(),
     "delete": lambda disk, _: disk.delete(),
@@ -131,6 +137,11 @@ async def check_recovery(file_system, fault, expected_states):
     state = await read_everything(disk)
     assert state in expected_states
     paths = [path for path, _ in file_system.walk_nodes()]
+    assert not any(
+        file_system.find_node(path).unsynced
+        for path in paths
+        if path.startswith("/replica") and path.endswith("/log")
+    )
     assert not [path for path in paths if ".tmp" in path and path.count("/") > 1]
     if replica := state[0]:
         file_paths = [path for path in paths if path.startswith("/replica") and path.count("/") > 1]
@@ -206,6 +217,44 @@ async def test_append_after_a_failed_operation_is_refused_or_durable(name, code)
             file_system.lose_power()
             replica, *_ = await read_everything(open_simulated_disk(file_system))
             assert replica.entries[-1:] == build_entries(13, 14, term=9)
+
+
+async def test_append_that_fails_during_a_checkpoint_keeps_the_log_closed():
+    file_system = SimulatedFileSystem(random.Random(1))
+    disk = open_simulated_disk(file_system)
+    await create_state(disk)
+
+    def fail_append(name, path):
+        if (name, path) == ("create", "/replica-1/log.tmp"):
+            fail_call(file_system, 0, errno.EIO)
+            assert disk.append(HardState(3), []).exception()
+
+    file_system.on_call = fail_append
+    for operation in (
+        lambda: disk.save_snapshot(build_snapshot(5), keep_later_entries=True),
+        lambda: disk.append(HardState(3), []),
+    ):
+        with pytest.raises(DiskFailedError, match="no replica is open"):
+            await operation()
+
+
+async def test_start_makes_a_new_replica_durable_before_it_deletes_the_old_one():
+    file_system = SimulatedFileSystem(random.Random(1))
+    disk = open_simulated_disk(file_system)
+    await create_state(disk)
+
+    def crash_after_rename(name, path):
+        if file_system.find_node("/replica-2"):
+            raise SimulatedCrash
+
+    def check_deletion(name, path):
+        assert (name, path) != ("rename", "/replica-1") or not file_system.root.unsynced
+
+    file_system.on_call = crash_after_rename
+    with pytest.raises(SimulatedCrash):
+        await disk.create(IDENTITY, HardState(4), build_snapshot(5))
+    file_system.on_call = check_deletion
+    assert (await open_simulated_disk(file_system).load()).hard_state == HardState(4)
 
 
 async def test_checkpoint_after_a_failed_sync_stores_the_same_files_whole():

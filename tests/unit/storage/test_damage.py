@@ -1,6 +1,7 @@
 """Damage to stored bytes is detected, is told from a torn append, and is repaired."""
 
 import asyncio
+import contextlib
 import errno
 import random
 
@@ -238,6 +239,23 @@ async def test_damaged_file_is_found_and_repaired_in_place(disk, file_system, da
     assert damaged.read_at(0, damaged.ref.byte_count) == expected.files[1]
     file_system.lose_power()
     assert describe_replica(await disk.load()) == expected
+
+
+@pytest.mark.parametrize("name", ["log", "file"])
+async def test_verification_reads_the_device_and_not_the_page_cache(disk, file_system, name):
+    [file] = await store_files(disk, b"rows")
+    node = file_system.find_node(LOG_PATH if name == "log" else f"/replica-1/{file.ref.name}")
+    node.unwritten = [(40, 8, b"bit rot!")] * 20  # Each may differ from the cache.
+    with pytest.raises(CorruptDataError) if name == "log" else contextlib.nullcontext():
+        await disk.verify_replica()
+    assert name == "log" or file.damage
+
+
+async def test_start_removes_a_torn_append(disk, file_system):
+    expected = await create_replica(disk)
+    data = file_system.find_node(LOG_PATH).freeze()[: count_log_bytes(file_system)]
+    assert await load_damaged_log(file_system, data + b"torn") == expected
+    assert file_system.find_node(LOG_PATH).freeze() == data
 
 
 async def test_transient_read_error_needs_no_other_copy(disk, file_system):
