@@ -6,7 +6,6 @@ disappears by a rename. Of the directories `replica-<number>`, the highest is th
 
 import contextlib
 import dataclasses
-import sys
 import threading
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
@@ -50,6 +49,7 @@ class ReplicaStore:
         self._lock = threading.Lock()  # Held to write the log, and to replace it.
         self._directory = self._data_directory  # Of the open replica.
         self._log: LogFile | None = None
+        self._checkpoint_index = 0
         self._files: dict[str, DiskFile] = {}  # Those that the log names, by name.
         self._corruption: CorruptDataError | None = None  # The damage that has closed the log.
         self._checked_change_time: int | None = None  # Of the directory.
@@ -156,8 +156,8 @@ class ReplicaStore:
         return None
 
     def get_first_index(self) -> int:
-        log = next(iter(self.history.logs), self._log)
-        return log.header.point.index if log else sys.maxsize
+        logs = self.history.logs
+        return logs[0].header.point.index if logs else self._checkpoint_index
 
     def stage_files(self, files: Sequence[StoredFile]) -> list[StoredFile]:
         return [self._file_store.stage_link(file, self._directory) for file in files]
@@ -209,7 +209,9 @@ class ReplicaStore:
         """Return the size of the open replica, and that of the files that may become part of it."""
         file_system = self._file_system
         sizes = measure_files(file_system, self._file_store.staging_directory)
-        if self._log is None and self._corruption is None:
+        with self._lock:  # A checkpoint closes the log for a moment.
+            is_open = self._log is not None or self._corruption is not None
+        if not is_open:
             return 0, sum(sizes.values())
         sizes |= measure_files(file_system, self._directory)
         log_status = file_system.find_status(f"{self._directory}/{LOG_NAME}")
@@ -367,7 +369,7 @@ class ReplicaStore:
             if name in files and files[name] is self._files.get(name)
         }
         self._directory, self._log, self._files = directory, log, files
-        self._checked_change_time = None
+        self._checked_change_time, self._checkpoint_index = None, log.header.point.index
         for file in files.values():
             self._file_store.unstage_file(file)
 
