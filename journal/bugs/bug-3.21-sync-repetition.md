@@ -21,3 +21,5 @@ registrations were unsent, which breaks the promise above, and it took 4.1-4.2 s
 ambiguous state. So a fix must weaken that promise or the guard, or add publisher state to the exchange.
 
 **Test.** `tests/unit/files/test_repetition.py`
+
+**Closed.** The promise now holds for each source, and `sync` runs in rounds, without a state directory: see [sync-digests.md](../sync-digests.md).
