@@ -92,3 +92,19 @@ def test_stopped_ring_starts_with_every_descriptor(tmp_path, release, peer_count
         run_command(client_python, "import", catalog, *build_client_options(state))
         rows = export_rows(client_python, state, tmp_path / "last.jsonl")
         assert len(rows) == ROW_COUNT + 1 and rows.items() > expected.items()
+
+
+def test_sync_works_against_a_ring_of_the_previous_release(tmp_path):
+    python, options = get_release_python(PREVIOUS_RELEASE), ("--data-dir", tmp_path / "cluster")
+    host = get_loopback_host()
+    run_command(python, "cluster", "up", "--peers", 3, "--listen-host", host, *options)
+    try:
+        state = json.loads((tmp_path / "cluster" / "cluster.json").read_text())
+        for indices, expected in ((range(100), (100, 0)), (range(2, 101), (1, 2))):
+            catalog = write_catalog(tmp_path / "catalog.jsonl", indices)
+            arguments = "sync", catalog, "--json", *build_client_options(state)
+            report = json.loads(run_command(sys.executable, *arguments))
+            assert (report["registered"], report["deleted"]) == expected
+        assert len(export_rows(python, state, tmp_path / "after.jsonl")) == 99
+    finally:
+        run_command(python, "cluster", "down", *options)
