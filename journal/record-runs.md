@@ -48,6 +48,21 @@ is now synchronous, and each run cost a late key three cache misses. The last co
 
 The leader rounds its eviction time down to a second, so members evict in batches of 64 with warm caches. That was not timed by itself.
 
+## On real peers
+
+`benchmarks/range_ceiling.py`: 5 peers and the load on 4 cores of a machine at a load average of 37 to 60, for 300 s, once each. Rows were replaced from 4 million on.
+This release also had its new storage and write path.
+
+| | 0.5.0 | Now |
+|---|--:|--:|
+| Bulk rows/s: mean; the worst 10 s | 16,200; 4,400 | 33,100; 21,400 |
+| CPU of the group a row, µs | 81 | 94 |
+| Single writes/s: mean; the worst 10 s | 1,749; 0 | 1,132; 989 |
+| The same for 20 s at a load average of 30, two runs | 2,361 and 2,547 | 2,137 and 2,359 |
+
+No write was refused now, and no window shows a limit. The bulk rate is that of these cores. The 300 s run of single writes used only 1.7 cores, so something other than
+the records held it back, probably the longer batching on a busy host. It shows that the stops are gone, not that the rate has doubled.
+
 ## The limit that remains
 
 Voters already reported their spare bytes once the records took a large part of them. The leader now takes the spare bytes of the voters that it needs, a majority and at least 3,

@@ -39,7 +39,10 @@ the test now counts the accepted blocks.
 | With 1.7% of the rows changed: s | 35.7 (33.1 to 38.6) | | 13.6 (12.7 to 14.5) |
 | CPU of the peers in that run, s | 5.4 | | 2.5 |
 
-Of 10 s, validation took 7.8, the listing 1.2 and the matching 0.9. More cores shorten only the first. Parquet is still read by one process.
+With a stub for the peers, 20 million rows of 2 dimensions from a pipe took 299 s when all were new, and 104 s when none was. The main process
+needed at most 358 MiB, a worker 66 MiB, and the temporary file 4.6 GiB.
+
+Of 10 s for a million rows, validation took 7.8, the listing 1.2 and the matching 0.9. More cores shorten only the first. Parquet is still read by one process.
 
 ## Resuming anywhere
 
@@ -59,6 +62,10 @@ A source that alone moves more rows than the guard allows still needs `--max-del
 
 ## Key order
 
-KEYORDER
+A batch of 5,000 random rows has some for every range. `sync` sorts up to 250,000 rows at a time by key, and shuffles whole batches, so that the concurrent ones go to different ranges.
+A client has no grid, so a peer computes the ids of new rows first.
+
+That loses in a small ring. With 25 peers in 5 ranges, a first run of 100,000 rows took 7.8 and 9.2 s sorted, and 5.5 and 6.5 s unsorted: the ids cost the peers about 13 µs a row, and the entries
+were full anyway. A batch's ids so cost 65 ms, and waking a member costs about 0.6 ms, so rows are sorted from 128 peers on. That threshold is arithmetic: no larger ring was measured.
 
 A moved source's old row is deleted by its id, so no row costs a lookup by source.

@@ -16,6 +16,10 @@ from topicring.files.spilling import Entries, SpilledArray
 from topicring.files.writing import RowWriter
 from topicring.model.keys import KEY_STRING
 
+# In a smaller ring, a batch wakes all peers for less CPU than its keys cost.
+# See journal/sync-digests.md.
+MIN_SORTED_PEER_COUNT = 128
+
 _MOVES = Stage.SHRINKING_MOVE, Stage.MOVE
 
 
@@ -35,9 +39,9 @@ class WriteScheduler:
         self._file = file
         self._writes = writes
         self._batch_size = limits.batch_size
-        self._has_several_ranges = (
-            len(writes) > self._batch_size and len(client.get_ring().ranges) > 1
-        )
+        ring = client.get_ring() if len(writes) > self._batch_size else None
+        peer_count = sum(ring.protocol_versions.values()) if ring else 0
+        self._sorts_by_key = peer_count >= MIN_SORTED_PEER_COUNT
 
     def send_writes(self, max_omitted_count: int) -> None:
         """Leave at most `max_omitted_count` descriptors more than the file has, source by source.
@@ -95,9 +99,7 @@ class WriteScheduler:
 
     def _register_rows(self, writes: Entries, is_replacement: bool = False) -> None:
         writes = writes[writes["row"] != 0]
-        order = _shuffle_batches(
-            self._sort_by_key(writes), self._batch_size, self._has_several_ranges
-        )
+        order = _shuffle_batches(self._sort_by_key(writes), self._batch_size, self._sorts_by_key)
         self._send_rows(writes.take(order), is_replacement)
 
     def _send_rows(self, writes: Entries, is_replacement: bool = False) -> None:
@@ -112,13 +114,13 @@ class WriteScheduler:
 
     def _delete_rows(self, writes: Entries) -> None:
         keys = np.sort(self._read_keys(writes[writes["row"] == 0]))
-        order = _shuffle_batches(np.arange(len(keys)), DEFAULT_BATCH_SIZE, self._has_several_ranges)
+        order = _shuffle_batches(np.arange(len(keys)), DEFAULT_BATCH_SIZE, self._sorts_by_key)
         ids = keys[order].tobytes().hex(" ", KEY_BYTES).split()
         self._writer.delete_ids(ids, len(ids))
 
     def _sort_by_key(self, writes: Entries) -> Indices:
         """Return the order of `writes` in which a batch has rows of the fewest ranges."""
-        if not self._has_several_ranges or len(writes) <= self._batch_size:
+        if not self._sorts_by_key or len(writes) <= self._batch_size:
             return np.arange(len(writes))
         return self._read_keys(writes).argsort()
 

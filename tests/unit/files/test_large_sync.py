@@ -9,7 +9,7 @@ import pytest
 from tests.support.fake_peer import create_intervals, create_record
 from tests.support.files import HEADER, create_catalog, export_rows
 from topicring.client.sync_client import Client
-from topicring.files import limits, spilling, syncing
+from topicring.files import applying, limits, spilling, syncing
 from topicring.model import api
 from topicring.server.http.routing import Router
 
@@ -98,7 +98,8 @@ def test_batches_hold_consecutive_keys(run_command, server, monkeypatch):
     register, batches = server.coordinator.register, []
     monkeypatch.setattr(server.coordinator, "register", record_batch)
     monkeypatch.setattr(limits, "DEFAULT_BATCH_SIZE", 10)
-    server.peer.set_records([create_record(*item) for item in enumerate(create_intervals(4))])
+    intervals = create_intervals(1 + applying.MIN_SORTED_PEER_COUNT // 20)
+    server.peer.set_records([create_record(*item, 20) for item in enumerate(intervals)])
     for title in ("Title", "New"):
         batches.clear()
         run_command("sync", content=create_catalog(95).replace("Title", title))

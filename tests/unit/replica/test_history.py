@@ -111,9 +111,8 @@ def records(monkeypatch):
 
 def test_checkpoint_writes_only_new_runs_and_drops_the_files_of_evicted_ones(records):
     store, memory_bytes = MemoryFileStore(), records.estimate_bytes()[1]
-    assert records.unpersisted_bytes > 30 * len(KEYS) * KEY_BYTES
     [first] = records.capture().persist(store).files
-    assert records.unpersisted_bytes == 0 and records.estimate_bytes()[1] < memory_bytes / 2
+    assert records.estimate_bytes()[1] < memory_bytes / 2
     assert records.capture().persist(store).files == [first]
     fill_history(records, range(36, 46))
     same, second = records.capture().persist(store).files

@@ -107,11 +107,6 @@ class RequestHistory:
         """Of any record that this process has seen, so it may differ between replicas."""
         return get_issue_time_ms(self._newest_key)
 
-    @property
-    def unpersisted_bytes(self) -> int:
-        """The memory that a checkpoint would free."""
-        return sum(run.key_bytes for run in self._runs if run.block)
-
     def list_files(self) -> set[StoredFile]:
         sources = (run.block.source for run in self._runs if run.block)
         return {source.file for source in sources if isinstance(source, BlockLocation)}
