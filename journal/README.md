@@ -13,6 +13,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [The layout of wide vectors](wide-layout.md)
 - [Two rounds or a predicted radius](predicted-radius.md)
 - [CPU per query](query-cpu.md)
+- [One query path](query-path.md)
 - [Fan-out, replica choice and hedging](query-fanout.md)
 - [Query options and batches](query-options.md)
 - [Reads of unavailable ranges](range-outages.md)
@@ -90,6 +91,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 ## Network and overload
 
 - [Admission control and load shedding](admission-control.md)
+- [Queries under overload and through failures](overload-and-failures.md)
 - [The HTTP server](http-server.md)
 - [Why loop lag still has four readers](loop-lag.md)
 - [CPU per message and per served search](message-cost.md)

@@ -349,3 +349,4 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 8.215 [`recover --keep A --keep B` discarded the copy that A was listed for](bug-8.215-keep-prefers-present-group.md)
 - 8.216 [A settlement can leave a group of 2 that refuses writes](bug-8.216-settlement-leaves-two-voters.md)
 - 9.1 [A former leader deleted committed entries when its id expired](bug-9.1-expired-leader-deletes-committed-entries.md)
+- 9.45 [A silent host made healthy ranges partial](bug-9.45-silent-host-relay.md)

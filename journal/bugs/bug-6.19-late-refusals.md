@@ -32,4 +32,7 @@ The last row got worse. There, either version answers at most 0.5% of the reques
 This change was undone too: without the limit, [a client that reconnects for each request gets other clients refused](bug-8.108-reconnecting-client-overloads.md),
 which is worse than a late refusal.
 
-**Test.** `test_late_refusals.py` is expected to fail. It shows the part that the pacing adds.
+**The pacing's part is fixed.** A refusal is now held for at most half of its timeout, so a short timeout shortens the pacing but does not
+escape it. A request that the peer reads after its deadline is still answered late.
+
+**Test.** `test_late_refusals.py` covers the pacing's part.

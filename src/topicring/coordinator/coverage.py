@@ -46,7 +46,11 @@ class Coverage:
         tight_radius = radius if radius < math.inf else 0.0
         if max_ranges is not None:  # The same intervals must come first at every radius.
             tight_radius = math.inf
-        if partition is not self._partition or tight_radius > self._tight_radius:
+        if partition is not self._partition or (
+            tight_radius > self._tight_radius
+            # Often even the loose bounds exclude all but the home range.
+            and self._bounds[self._order[len(self._order) > 1]] <= tight_radius
+        ):
             self._rank_intervals(partition, tight_radius)
         bounds, intervals, answers = self._bounds, partition.intervals, set(self.answers)
         # While every answer is a whole interval of `partition`, each other one is unanswered.

@@ -1,0 +1,57 @@
+# Queries under overload and through failures
+
+## Problem
+
+With 12 peers, 0.5.0 answered 23 to 42% of its sustainable rate within 300 ms at twice that rate, and 7 to 8% at five times. When a
+leader, a lease holder or a host failed at 70% load, the query p99 was up to 670 ms, and up to 24% of the queries were refused.
+
+## Method
+
+`benchmarks/peak_faults.py`: 12 peers in 2 ranges on 3 cores, and the generator on a fourth. The load is an open loop with one write for
+6 queries, and the writes are multiplied too. A step lasts 10 s, onset included. The machine had a load average of 30 to 70 and up to
+20% of steal time. Its ramp found 1,322 to 3,058 queries a second for similar builds, so the steps below use a fixed 2,600, which is
+about what 0.5.0 sustains. Each figure is one run, and repeats differ by about 15 points.
+
+## Overload
+
+Each row adds to the one above.
+
+| Timely answers over the sustainable rate | 2x | 5x |
+|---|--:|--:|
+| The [shorter query path](query-path.md) alone, at the 2,010/s of its own ramp | 91% | 11% |
+| Queues hold what they drain in 60 ms, instead of 70 ms of estimated cost. Other classes keep their window longer while reads are queued. | 81% | 16%, 10% |
+| Cheaper refusals: a cached response, no `TCP_INFO` before admission, and the head memo survives other requests | | 25% |
+| A single write counts 6 times toward its flow's share of the shed level | | 33% |
+| A queue that empties within 1 s of a refusal gets no new burst | 65% | 31% |
+| Instead of 32 refusals an iteration, 256. Not kept: it would end the pacing of closed loops. | | 47% |
+| Each new connection releases 16 held refusals, and small reads are not shed while they take under 120 ms | 106% | 48% |
+
+- **Writes took the CPU.** At the entry, a write costs as much as a query, so max-min fairness admitted as many of each. In the ring it costs
+  3 to 7 times more. The writes of the first second also kept their groups busy for the next seven.
+- **Holding refusals caused a storm of connections.** A client that keeps its rate opens a new connection for each held one: 1,400 for
+  each peer, against 700 without the hold. Accepting them took the CPU for 3 s, in which nothing was answered in time.
+- **Lag alone sheds too much.** Refusals cause lag too. A trace showed a peer alternating between a full queue and 2 reads in flight.
+  The window already bounds the latency of a peer with many reads, so the shed level now applies only while they are slow.
+
+At 5x, the steady state is about 55%, and the first 2 s about 30%. Refusals then take about 0.9 of the 3 cores. Refusing before the body
+is decoded, and counting them without prometheus-client, would save an estimated quarter of that.
+
+## Failures
+
+The cause was mostly CPU. While commits wait about 4 s for a lease to expire, hundreds of writes are pending, and each search checked them
+one at a time. They are now [indexed](query-path.md#changes). Hedges made it worse: at 1.25 times the median, a third of the calls that wait
+for a core are late. The delay is now the median plus 6 times its distance from the first quartile, up to 4 times the median. The
+interquartile range was tried first, and made a slow third of the calls delay every hedge. These two changes were not measured separately.
+
+| In the 10 s after the fault: query p99; missed | 0.5.0, at 1,860/s | 0.5.0, at 2,140/s | Now, at about 1,850/s | Now, at 1,220/s |
+|---|---|---|---|---|
+| Leader killed | 102 ms; 0 | 431 ms; 5.6% | 133 ms; 0 | 16 ms; 0.02% |
+| Leader paused | 347 ms; 24% | | 188 ms; 0.01% | |
+| Lease holder paused | 580 ms; 7.8% | 224 ms; 4.3% | 80 and 137 ms; 0 | 10 ms; 0 |
+| A leader and the other range's lease holder paused | | 666 ms; 24% | 177 to 272 ms; 0.09 to 4.8%, in 3 runs | 19 ms; 0.01% |
+
+The runs did not alternate, and single seconds before a fault had a p99 of up to 430 ms. What remains is a spike of CPU when the writes of
+those 4 s commit at once.
+
+A paused leader still makes about 1 query in 10,000 partial. It lies within the radius of a write that was in doubt when the leader
+stopped, and the next leader cannot decide that write before the old leases expire, which is after the default timeout.
