@@ -1,13 +1,15 @@
 """Time one replica's table: cache-cold searches, writes and memory.
 
-    python -m benchmarks.search_kernel search [--profile blob] [--range-rows 500000]
+    python -m benchmarks.search_kernel search [--profile blob] [--range-rows 500000] [--k 200]
     python -m benchmarks.search_kernel operations
 
 The data set is cut into equal ranges in Hilbert order. A query makes a *home* search, without a
 radius, in its own range, and a *neighbour* search with the resulting radius in every other range
-that geometry cannot prune. A sample of the answers is checked against brute force.
+that geometry cannot prune. A *far* search has a query from a wide normal distribution. A sample of
+the answers is checked against brute force. With scipy, each range is also a presorted cKDTree.
 """
 
+import importlib.util
 import math
 import time
 from pathlib import Path
@@ -36,7 +38,6 @@ from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.vectors import canonicalize_vectors
 
-K = 20
 RANGE_COUNT = 100
 TIMED_RANGES = range(2, RANGE_COUNT, 5)
 QUERY_COUNT = 3000
@@ -61,6 +62,13 @@ def build_table(manifest, vectors):
     return table
 
 
+def build_ckdtree(vectors):
+    from scipy.spatial import cKDTree
+
+    order = cKDTree(vectors, leafsize=64, balanced_tree=False).indices
+    return cKDTree(vectors[order], leafsize=64, balanced_tree=False)
+
+
 def compact_table(table, is_idle):
     while compaction := table.plan_compaction(IDLE_POLICY if is_idle else BULK_POLICY):
         compaction.run()
@@ -79,7 +87,7 @@ def format_durations(durations):
     return f"mean {np.mean(durations):6.1f}  p50 {median:6.1f}  p99 {p99:6.1f} us"
 
 
-def generate_workload(profile, range_rows):
+def generate_workload(profile, range_rows, k):
     """Return the timed ranges' vectors, the queries, and each (query, range)'s radius or NaN."""
     manifest = create_manifest(profile)
     grid = Grid(DIMENSIONS, manifest.bounds)
@@ -99,25 +107,25 @@ def generate_workload(profile, range_rows):
         table = build_table(manifest, vectors[rows])
         for query in np.flatnonzero(homes == home):
             vector = queries[query].tobytes()
-            radius = table.search(vector, K, math.inf, KEY_SPACE)[-1][0]
+            radius = table.search(vector, k, math.inf, KEY_SPACE)[-1][0]
             radii[query, geometry.compute_bounds(vector) <= radius] = radius
             radii[query, home] = math.inf
     return vectors[ranges[TIMED_RANGES]], queries, radii[:, TIMED_RANGES]
 
 
-def load_workload(profile, range_rows, cache_directory):
+def load_workload(profile, range_rows, k, cache_directory):
     if cache_directory is None:
-        return generate_workload(profile, range_rows)
-    path = cache_directory / f"{profile}-{range_rows}.npz"
+        return generate_workload(profile, range_rows, k)
+    path = cache_directory / f"{profile}-{range_rows}-{k}.npz"
     if not path.exists():
-        np.savez(path, *generate_workload(profile, range_rows))
+        np.savez(path, *generate_workload(profile, range_rows, k))
     return tuple(np.load(path).values())
 
 
-def check_search(table, vectors, metric, query, radius):
+def check_search(table, vectors, metric, query, k, radius):
     squares = ((vectors - query.astype(np.float64)) ** 2).cumsum(axis=1)[:, -1]
-    distances = np.sort(squares / 2 if metric == "cosine" else np.sqrt(squares))[:K]
-    hits = table.search(query.tobytes(), K, radius, KEY_SPACE)
+    distances = np.sort(squares / 2 if metric == "cosine" else np.sqrt(squares))[:k]
+    hits = table.search(query.tobytes(), k, radius, KEY_SPACE)
     if [hit[0] for hit in hits] != distances[distances <= radius].tolist():
         raise click.ClickException(f"wrong answer for vector={query.tolist()}, radius={radius}")
 
@@ -130,27 +138,45 @@ def main():
 @main.command("search")
 @click.option("--profile", "profiles", type=click.Choice(PROFILES), multiple=True, default=PROFILES)
 @click.option("--range-rows", default=125_000, show_default=True)
+@click.option("--k", default=20, show_default=True)
 @click.option("--cache-directory", type=click.Path(exists=True, path_type=Path))
-def time_searches(profiles, range_rows, cache_directory):
+def time_searches(profiles, range_rows, k, cache_directory):
     """Time searches with the table evicted from every cache, and the code cached."""
     eviction_buffer = np.ones(EVICTION_BYTES // 8, np.int64)
     for profile in profiles:
         manifest = create_manifest(profile)
-        ranges, queries, radii = load_workload(profile, range_rows, cache_directory)
+        ranges, queries, radii = load_workload(profile, range_rows, k, cache_directory)
         tables = [build_table(manifest, vectors) for vectors in ranges]
-        small_table = build_table(manifest, ranges[0][:1000])
-        for kind, is_searched in (("home", np.isinf(radii)), ("neighbour", np.isfinite(radii))):
-            searches = np.random.default_rng(0).permutation(np.argwhere(is_searched))
-            durations = []
+        trees = list(map(build_ckdtree, ranges)) if importlib.util.find_spec("scipy") else []
+        small_table, rng = build_table(manifest, ranges[0][:1000]), np.random.default_rng(0)
+        far_queries = canonicalize_vectors(
+            rng.normal(size=queries.shape), DIMENSIONS, manifest.metric
+        )
+        for kind, vectors, is_searched in (
+            ("home", queries, np.isinf(radii)),
+            ("neighbour", queries, np.isfinite(radii)),
+            ("far", far_queries, np.isinf(radii)),
+        ):
+            searches = rng.permutation(np.argwhere(is_searched))
+            durations, tree_durations = [], []
             for query, index in searches[:SEARCH_COUNT]:
-                vector, radius = queries[query].tobytes(), float(radii[query, index])
+                vector, radius = vectors[query].tobytes(), float(radii[query, index])
                 eviction_buffer.max()
-                small_table.search(vector, K, math.inf, KEY_SPACE)
-                durations.append(time_call(tables[index].search, vector, K, radius, KEY_SPACE))
+                small_table.search(vector, k, math.inf, KEY_SPACE)
+                durations.append(time_call(tables[index].search, vector, k, radius, KEY_SPACE))
+                if trees:
+                    limit = math.sqrt(2 * radius) if manifest.metric == "cosine" else radius
+                    trees[index - 1].query(vectors[query], k, distance_upper_bound=0)
+                    tree_durations.append(
+                        time_call(trees[index].query, vectors[query], k, 0, 2, limit)
+                    )
             for query, index in searches[:CHECKED_SEARCH_COUNT]:
                 radius = radii[query, index]
-                check_search(tables[index], ranges[index], manifest.metric, queries[query], radius)
-            click.echo(f"{profile:8} {kind:10} {format_durations(durations)}")
+                check_search(
+                    tables[index], ranges[index], manifest.metric, vectors[query], k, radius
+                )
+            tree_time = f"; cKDTree mean {np.mean(tree_durations):7.1f} us" if trees else ""
+            click.echo(f"{profile:9} {kind:9} {format_durations(durations)}{tree_time}")
     bandwidth = EVICTION_BYTES / min(time_call(eviction_buffer.max) for _ in range(5)) / 1e3
     click.echo(f"sequential read: {bandwidth:.0f} GB/s")
 
