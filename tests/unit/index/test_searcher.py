@@ -41,10 +41,15 @@ def test_leaf_exactly_at_the_radius_is_searched(dimensions, scale):
     rng = np.random.default_rng(0)
     levels = np.sort(rng.integers(0, 257, (BLOCK_ROWS // LEAF_ROWS, dimensions)), axis=0)
     levels[0], levels[-1] = 0, 256
+    levels -= (
+        200  # The distance from the block's side is then larger than a coordinate, and rounded.
+    )
     rows = SegmentedRows(np.repeat(levels, LEAF_ROWS, axis=0) * scale)
     searcher = Searcher(rows.segments, is_cosine=False)
-    near_leaves = levels[:20] - 1e-3 * rng.random((20, dimensions))
-    for query in np.float32(scale * np.vstack([near_leaves, -rng.random((5, dimensions)) * 300])):
+    near_leaves = levels[::2] - 1e-3 * rng.random((32, dimensions))
+    for query in np.float32(
+        scale * np.vstack([near_leaves, -200 - 300 * rng.random((5, dimensions))])
+    ):
         ranking = rows.rank_rows(query.tobytes())
         for radius, _ in ranking[: 20 * LEAF_ROWS : LEAF_ROWS]:
             data = searcher.find_nearest_rows(query.tobytes(), BLOCK_ROWS, radius, KEY_SPACE)

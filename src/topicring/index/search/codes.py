@@ -26,7 +26,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
-from topicring.index.search.layout import LEAF_ROWS, STAGE_AXES, WORD_AXES
+from topicring.index.search.layout import (
+    LEAF_ROWS,
+    STAGE_AXES,
+    STAGE_WORDS,
+    WORD_AXES,
+    find_lowest_bit,
+)
+from topicring.index.spans import to_int64
 
 Scores = NDArray[np.int16]
 Words = NDArray[np.uint16]
@@ -117,9 +124,42 @@ def compute_score_limit(radius: float, frame: Frame) -> int:
 
 
 @compile_kernel(forceinline=True)
-def load_stage_factors(factors: Scores, stage: int) -> Any:
+def score_leaves(
+    codes: Words,
+    norms: NDArray[np.uint8],
+    stage_count: int,
+    first_leaf: int,
+    mask: int,
+    frame: Frame,
+    factors: Scores,
+    leaves: NDArray[np.uint32],
+    scores: Scores,
+) -> int:
+    """Score the rows of one block's leaves in `mask`. List those in `leaves`; return their count.
+
+    `stage_count` must be a literal 1 or 2: LLVM vectorizes the loop over a leaf's rows only if its
+    body has no loop and no branch.
+    """
+    constant, norm_factor, count = np.int16(frame.constant), np.uint16(frame.norm_factor), 0
+    first_factors = _load_stage_factors(factors, to_int64(0))
+    second_factors = _load_stage_factors(factors, to_int64(STAGE_AXES))
+    while mask:
+        leaf, mask = first_leaf + find_lowest_bit(mask), mask & mask - 1
+        for lane in range(LEAF_ROWS):
+            word = leaf * stage_count * STAGE_WORDS + lane
+            score = constant + _score_norm(norms[np.uint64(leaf * LEAF_ROWS + lane)], norm_factor)
+            score += _score_stage(codes, word, first_factors)
+            if stage_count == 2:
+                score += _score_stage(codes, word + STAGE_WORDS, second_factors)
+            scores[np.uint64(count * LEAF_ROWS + lane)] = score
+        leaves[np.uint64(count)] = leaf
+        count += 1
+    return count
+
+
+@compile_kernel(forceinline=True)
+def _load_stage_factors(factors: Scores, first: int) -> Any:
     """Return the factors of STAGE_AXES axes as tuples, which LLVM keeps in registers."""
-    first = stage * STAGE_AXES
     return (
         _load_word_factors(factors, first),
         _load_word_factors(factors, first + WORD_AXES),
@@ -135,8 +175,7 @@ def _load_word_factors(factors: Scores, first: int) -> Any:
 
 
 @compile_kernel(forceinline=True)
-def score_stage(codes: Words, first_word: int, factors: Any) -> np.int16:
-    """Return one stage's part of a row's score. LLVM vectorizes a loop over a leaf's rows."""
+def _score_stage(codes: Words, first_word: int, factors: Any) -> np.int16:
     return np.int16(
         _score_word(codes[np.uint64(first_word)], factors[0])
         + _score_word(codes[np.uint64(first_word + LEAF_ROWS)], factors[1])
@@ -152,6 +191,5 @@ def _score_word(word: np.uint16, factors: Any) -> np.int16:
 
 
 @compile_kernel(forceinline=True)
-def score_norm(level: np.uint8, norm_factor: np.uint16) -> np.int16:
-    """Return the norm's part of a row's score."""
+def _score_norm(level: np.uint8, norm_factor: np.uint16) -> np.int16:
     return np.int16(np.uint32(np.uint16(level << 8) * norm_factor) >> np.uint32(16))

@@ -98,3 +98,12 @@ def allocate_aligned(byte_count: int) -> Any:
     memory: Any = np.empty(byte_count + CACHE_LINE_BYTES, np.uint8)
     first = -np.int64(memory.ctypes.data) % CACHE_LINE_BYTES
     return memory[first : first + byte_count]
+
+
+@compile_kernel(forceinline=True)
+def sum_words(words: NDArray[np.uint16], first: int, count: int) -> int:
+    """Bring words into the cache by summing them. Only so short a loop gets the full bandwidth."""
+    total = np.uint16(0)
+    for index in range(count):
+        total = np.uint16(total + words[np.uint64(first + index)])
+    return int(total)

@@ -22,9 +22,7 @@ from topicring.index.search.codes import (
     MAX_SCORE_LIMIT,
     compute_frame,
     compute_score_limit,
-    load_stage_factors,
-    score_norm,
-    score_stage,
+    score_leaves,
 )
 from topicring.index.search.distance import (
     compute_box_distances,
@@ -43,14 +41,15 @@ from topicring.index.search.layout import (
     count_leaf_words,
     find_lowest_bit,
     find_sibling_boxes,
+    sum_words,
 )
 from topicring.index.search.state import HIT_DTYPE, MASK_BITS, SearchState, SegmentState
-from topicring.index.spans import to_int64
 
 _SEGMENT_WORK = 100
 # A *round* of blocks shares its cache misses, but selects all its leaves with the same radius.
 # A search without a radius therefore begins with a round of one block.
 _ROUND_GROWTH = 2
+_DENSE_LEAVES = 56
 _LINE_WORDS = CACHE_LINE_BYTES // 2
 
 
@@ -255,13 +254,7 @@ def _score_round_rows(
         sibling = siblings[np.uint64(rank)]
         block, mask = branch * BRANCH_BLOCKS + sibling, masks[np.uint64(sibling)]
         sink += units[np.uint64(2 * block)] > 0
-        while mask:
-            leaf, mask = block * BLOCK_LEAVES + find_lowest_bit(mask), mask & mask - 1
-            word, sink = leaf * leaf_words, sink + norms[np.uint64(leaf * LEAF_ROWS)]
-            sink += codes[np.uint64(word)] + codes[np.uint64(word + _LINE_WORDS)]
-            if leaf_words > STAGE_WORDS:
-                word += STAGE_WORDS
-                sink += codes[np.uint64(word)] + codes[np.uint64(word + _LINE_WORDS)]
+        sink += _prefetch_leaves(codes, norms, leaf_words, block * BLOCK_LEAVES, mask)
     state.sink = sink
     for rank in range(first, stop):
         sibling = siblings[np.uint64(rank)]
@@ -273,26 +266,15 @@ def _score_round_rows(
         frame = compute_frame(
             query, boxes, first_side, block_count, block_units, scratch.slopes, scratch.factors
         )
-        mask, leaf_count = masks[np.uint64(sibling)], 0
-        constant, norm_factor = np.int16(frame.constant), np.uint16(frame.norm_factor)
-        factors = load_stage_factors(scratch.factors, to_int64(0))
-        while mask:
-            leaf, mask = block * BLOCK_LEAVES + find_lowest_bit(mask), mask & mask - 1
-            for lane in range(LEAF_ROWS):
-                scores[np.uint64(leaf_count * LEAF_ROWS + lane)] = (
-                    constant
-                    + score_norm(norms[np.uint64(leaf * LEAF_ROWS + lane)], norm_factor)
-                    + score_stage(codes, leaf * leaf_words + lane, factors)
-                )
-            leaves[np.uint64(leaf_count)] = leaf
-            leaf_count += 1
-        for stage in range(1, leaf_words // STAGE_WORDS):
-            factors = load_stage_factors(scratch.factors, stage)
-            for index in range(leaf_count):
-                word = leaves[index] * leaf_words + stage * STAGE_WORDS
-                for lane in range(LEAF_ROWS):
-                    score = score_stage(codes, word + lane, factors)
-                    scores[np.uint64(index * LEAF_ROWS + lane)] += score
+        first_leaf, mask, factors = block * BLOCK_LEAVES, masks[np.uint64(sibling)], scratch.factors
+        if leaf_words == STAGE_WORDS:
+            leaf_count = score_leaves(
+                codes, norms, 1, first_leaf, mask, frame, factors, leaves, scores
+            )
+        else:
+            leaf_count = score_leaves(
+                codes, norms, 2, first_leaf, mask, frame, factors, leaves, scores
+            )
         for lane in range(MASK_BITS):
             scores[np.uint64(leaf_count * LEAF_ROWS + lane)] = MAX_SCORE_LIMIT + 1
         limit = compute_score_limit(convert_to_euclidean(state.radius, state.is_cosine), frame)
@@ -300,3 +282,25 @@ def _score_round_rows(
             add_candidates(state, segment, frame, leaf_count)
     if state.candidate_count:
         check_positions(state, segment)
+
+
+@compile_kernel(forceinline=True)
+def _prefetch_leaves(
+    codes: NDArray[np.uint16], norms: NDArray[np.uint8], leaf_words: int, first_leaf: int, mask: int
+) -> int:
+    """Read each cache line of the leaves in `mask`, or stream the block if that is nearly all."""
+    leaf_count, remaining_mask = 0, mask
+    while remaining_mask:
+        leaf_count, remaining_mask = leaf_count + 1, remaining_mask & remaining_mask - 1
+    if leaf_count >= _DENSE_LEAVES:
+        first = first_leaf * leaf_words
+        return sum_words(codes, first, min(BLOCK_LEAVES * leaf_words, len(codes) - first))
+    sink = 0
+    while mask:
+        leaf, mask = first_leaf + find_lowest_bit(mask), mask & mask - 1
+        word, sink = leaf * leaf_words, sink + norms[np.uint64(leaf * LEAF_ROWS)]
+        sink += codes[np.uint64(word)] + codes[np.uint64(word + _LINE_WORDS)]
+        if leaf_words > STAGE_WORDS:
+            word += STAGE_WORDS
+            sink += codes[np.uint64(word)] + codes[np.uint64(word + _LINE_WORDS)]
+    return sink

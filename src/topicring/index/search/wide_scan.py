@@ -28,7 +28,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
-from topicring.index.search.layout import WORD_AXES, allocate_aligned
+from topicring.index.search.layout import WORD_AXES, allocate_aligned, sum_words
 from topicring.index.search.tree import encode_entry, partition_rows
 from topicring.index.search.wide_layout import (
     BLOCK_LEAVES,
@@ -321,15 +321,15 @@ def _scan_stage(
 def _prefetch_tiles(
     tiles: NDArray[np.uint16], first_tile: int, leaves: NDArray[np.int64], index: int, stop: int
 ) -> int:
-    """Sum the words of each run of leaves. Only so short a loop gets the memory's bandwidth."""
-    total = np.uint16(0)
+    """Read each run of consecutive leaves as one stream, and return the sum of the words."""
+    total = 0
     while index < stop:
         first, index = leaves[index], index + 1
         while index < stop and leaves[index] == leaves[index - 1] + 1:
             index += 1
-        for word in range((leaves[index - 1] + 1 - first) * TILE_WORDS):
-            total = np.uint16(total + tiles[np.uint64((first_tile + first) * TILE_WORDS + word)])
-    return int(total)
+        word_count = (leaves[index - 1] + 1 - first) * TILE_WORDS
+        total += sum_words(tiles, (first_tile + first) * TILE_WORDS, word_count)
+    return total
 
 
 @compile_kernel(forceinline=True)

@@ -146,7 +146,7 @@ class WideSearch:
     def _scan_nearest_blocks(self, squares: NDArray[np.float32]) -> None:
         """Scan growing *shells* of the blocks, whose ascending |c - z|^2 are `squares`."""
         count, step = 0, _FIRST_SHELL_BLOCKS + 2 * self._k // BLOCK_ROWS
-        while count < len(squares) and (count < _SEED_BLOCKS or self.radius == math.inf):
+        while count < min(len(squares), _SEED_BLOCKS):
             count, step = min(count + step, len(squares)), min(_SHELL_GROWTH * step, SPAN_BLOCKS)
             shell, lowest = (self._scanned_square, squares.item(count - 1)), math.inf
             for index, target in enumerate(self._targets):
