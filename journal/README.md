@@ -20,6 +20,8 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [A required topic space](required-topic-space.md)
 - [One routing model for reads](routing-model.md)
 - [The search kernel](search-kernel.md)
+- [Leaves of 16 rows for short vectors](leaf-kernel.md)
+- [Scanning wide vectors](wide-kernel.md)
 - [Immutable segments](table-segments.md)
 - [Segment files, with payloads on disk](segment-files.md)
 - [The text encoder](text-encoder.md)
