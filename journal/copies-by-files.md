@@ -53,6 +53,16 @@ The new group must start with the same rows on every founder.
 | Let founders differ, and stage every key that differs | Seal is checked on each replica, so a mistake would split the replicas' states. |
 | **Commit Begin before the removal, and capture the interval as it is applied** | Chosen. It costs one more commit. If any founder fails to confirm, the split stages all rows, as before. |
 
+Growing 300,000 realistic rows from 5 to 10 peers, beside 100 queries a second, one run each:
+
+| | 0.5.0 | By files |
+|---|--:|--:|
+| From the founders' removal to the end of the split | 9.9 s | 1.3 s |
+| With the five copies | 21.0 s | 6.8 s |
+| CPU of all peers | 63 s | 14 s |
+| Received by each new peer | 337 MB | 186 MB |
+| Query p99 over that time and 8 s more | 13.4 ms | 17.7 ms |
+
 `formal/handoff.pml` has the target that starts with the rows as of Begin.
 
 A shift still stages its rows through the target's log. Its members do not have the files, so an entry that names them could be acknowledged only with them, which changes the commit rule's meaning.

@@ -45,5 +45,8 @@ Folding the acknowledged entries into the conversion would lower that peak, and 
 
 ## What the tests found
 
-The crash tests, at each system call of 15 operations, passed at their first run. The simulator's scripts then found an error above the storage code: a capture encoded its header lazily, and so showed
+The crash tests, at each system call of each operation, found no loss at their first run. So 42 statements of the store were deleted, one at a time: every sync, cache drop and closing of the log.
+14 mutants survived, mostly for lack of a directed case. 9 now fail a test. Of the others, 3 are syncs that only spread the disk's work, and 2 repeat a later check.
+
+The simulator's scripts then found an error above the storage code: a capture encoded its header lazily, and so showed
 the handoff phase of a later moment. A retained copy then seemed to own no keys, and was deleted with the only rows of a lost range.
