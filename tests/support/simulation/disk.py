@@ -232,7 +232,11 @@ def forbid_unexplained_damage(scheduler):
     def check_file(file, reason):
         node = file.handle.inode
         is_changed = xxhash.xxh3_128_digest(node.data) != file.ref.digest
-        is_explained = node.is_unreadable or (is_changed and scheduler.has_damaged_disk)
+        # The audit may read the state of a process whose unsynced files a power loss has torn.
+        is_torn = scheduler.current_process is scheduler.driver and not file.is_synced
+        is_explained = node.is_unreadable or (
+            is_changed and (scheduler.has_damaged_disk or is_torn)
+        )
         return check_error(report_damage(file, reason), is_explained)
 
     def check_log(log, offset):

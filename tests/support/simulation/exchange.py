@@ -50,7 +50,7 @@ class Exchange:
         self.fabric = Fabric(scheduler)
         self.monitor = OwnershipMonitor()
         self.counters = collections.Counter()
-        self.kept_copy_bytes = collections.Counter()  # By node: copies that no peer may delete.
+        self.losing_group_ids = set()  # Of a mistaken recovery. Their copies stay, by design.
         self.traffic = {}
         self.hosts = []
         self.nodes = {}  # By name, without the decommissioned ones.

@@ -15,7 +15,6 @@ from tests.support.simulation.recovery_operator import recover_ranges
 from tests.support.simulation.resources import wait_for_free_reserves
 from topicring.model.errors import TopicringError
 from topicring.model.request_id import generate_request_id
-from topicring.storage.errors import CorruptDataError
 
 logger = logging.getLogger(__name__)
 
@@ -45,7 +44,7 @@ async def run_mistaken_recovery(exchange, workload):
     await asyncio.sleep(rng.uniform(0, 20))
     await _delete_keys(cut_off[0], rng, [key for key in client.history.keys if key in interval])
     identities = filter(None, (node.stored_identity for node in cut_off))
-    losing_ids = {identity.group_id for identity in identities} - {group_id}
+    exchange.losing_group_ids |= {identity.group_id for identity in identities} - {group_id}
     await workload.stop()
     _restart_followers(rng, serving)
     await asyncio.sleep(rng.choice((0, 1, 10)))
@@ -68,12 +67,6 @@ async def run_mistaken_recovery(exchange, workload):
     await workload.stop()
     await exchange.wait_until_converged()
     if exchange.scenario.has_resource_limits:  # The limits follow the rows that the monitor sees.
-        for node in exchange.nodes.values():  # The losing side's copies stay, by design.
-            image = node.drive.image
-            for name in image.quarantined:
-                with contextlib.suppress(CorruptDataError):
-                    if image.load_quarantined(name).identity.group_id in losing_ids:
-                        exchange.kept_copy_bytes[node] += image.count_bytes(f"/{name}/")
         await wait_for_free_reserves(exchange)
 
 

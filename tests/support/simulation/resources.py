@@ -1,10 +1,12 @@
 """The operators' limits of disk and memory in a random run."""
 
 import asyncio
+import contextlib
 import math
 
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.replica.space import IDLE_CHECK_PERIOD
+from topicring.storage.errors import CorruptDataError
 
 _UPDATE_INTERVAL = 0.5
 _ROW_BYTES = 300
@@ -37,6 +39,7 @@ class ResourceLimits:
         self._rng = injector.exchange.scheduler.create_rng("limits")
         self._limits = {}  # By node: of the disk, and of the memory.
         self._min_limit = 0
+        self._kept_bytes = {}  # By node and name.
 
     async def run(self):
         while True:
@@ -54,6 +57,19 @@ class ResourceLimits:
             for state in states
         )
 
+    def _count_kept_bytes(self, node):
+        """Return the size of the quarantined copies that `node` must not delete."""
+        if not (group_ids := self._exchange.losing_group_ids):
+            return 0
+        image = node.drive.image
+        for name in image.quarantined:
+            if (node, name) not in self._kept_bytes:
+                self._kept_bytes[node, name] = 0
+                with contextlib.suppress(CorruptDataError):
+                    if image.load_quarantined(name).identity.group_id in group_ids:
+                        self._kept_bytes[node, name] = image.count_bytes(f"/{name}/")
+        return sum(self._kept_bytes[node, name] for name in image.quarantined)
+
     def _apply_limits(self, node):
         scenario = self._exchange.scenario
         if node not in self._limits:
@@ -61,9 +77,7 @@ class ResourceLimits:
             self._limits[node] = [size * self._rng.choice(_LIMIT_RATIOS) for _ in range(2)]
         limits = (int(min(max(limit, self._min_limit), 1 << 50)) for limit in self._limits[node])
         node.drive.max_bytes, max_memory_bytes = limits
-        node.drive.max_bytes += (
-            4 * self._exchange.kept_copy_bytes.get(node, 0) // 3
-        )  # And its margin.
+        node.drive.max_bytes += 4 * self._count_kept_bytes(node) // 3  # With its margin.
         if node.peer:
             used_bytes = node.replica.machine.estimate_size().memory_bytes if node.replica else 0
             free_bytes = max_memory_bytes - used_bytes
