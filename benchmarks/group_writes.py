@@ -52,7 +52,7 @@ def read_cpu_seconds(peers):
 class LoadGenerator:
     def __init__(self, cluster, client, entry_peer):
         self.latencies = collections.defaultdict(list)
-        self.failure_count = 0
+        self.failure_counts = collections.Counter()
         self._token = cluster.token
         self._client = client
         self._entry_server = client.servers[cluster.urls.index(entry_peer.url)]
@@ -81,9 +81,10 @@ class LoadGenerator:
             path, body = "/v1/query", {"vector": self._rng.choice(self._vectors).tolist(), "k": 20}
         request = server.format_request("POST", path, msgspec.json.encode(body), headers)
         start_time = time.monotonic()
-        status, _ = await self._client.fetch_response(server, request, REQUEST_TIMEOUT)
+        status, response = await self._client.fetch_response(server, request, REQUEST_TIMEOUT)
         self.latencies[kind].append(time.monotonic() - start_time)
-        self.failure_count += status != 200
+        if status != 200:
+            self.failure_counts[kind, status, bytes(response[:120])] += 1
 
     def _generate_row(self, row_size):
         source = format_loaded_source(next(self._row_indices), row_size)
@@ -117,7 +118,9 @@ async def measure_stages(cluster, stages, duration):
         generator = LoadGenerator(cluster, client, *roles["entry"])
         for stage in stages:
             await measure_stage(generator, roles, stage, duration)
-    print(f"failed requests: {generator.failure_count}")
+            for failure, count in generator.failure_counts.most_common(5):
+                print(f"  {count} requests failed: {failure}")
+            generator.failure_counts.clear()
 
 
 def main():

@@ -33,17 +33,41 @@ cause, 0.3 on merges and about 1 on TLS and framing.
 
 In `test_write_batcher.py`, a lone writer is slowed by under 10%, and 4 or 64 such writers by under 60% of a 7 ms cycle, with a period of 1 s.
 
-| Change | Load | Without | With |
-|---|---|--:|--:|
-| Bulk rows are held for 1 s beside queries | Re-harvest | 325 | 172 |
-| Selected syncs also on slow disks, and fewer calls for each write | 10 single writes | 202 to 220 | 115 to 161 |
+Holding bulk rows for 1 s beside queries, by itself, took the re-harvest from 325 to 172. A batch's median latency rose from 30 ms to 0.7 s.
 
-The second row is from separate runs, of a machine whose speed varied.
+## Result
+
+Each pair ran at the same time. Separate runs are not comparable: the machine's speed varied by a factor of 2. Unless a row says otherwise, the period ignored the host's load, as it does on an idle host.
+
+| Load on one group | 0.5.0 | Now | Note |
+|---|--:|--:|---|
+| Re-harvest | 314, 380, 355 | 156, 162, 98 | The last pair has the final code. The goal was 0.2 of 0.5.0. |
+| Re-harvest and 10 single writes | 470, 474 | 255, 212 | |
+| 10 single writes | 120 | 126 | A period of 20 ms, which holds none of them |
+| 10 single writes | 152 | 136 | The period followed a host that was 55 to 60% busy |
+| 25 single writes | 358 | 423 | A period of 20 ms |
+| 10 single writes | 186 | 100 | 2.5 ms for each member. That holds few of them, so part of this is noise. |
+| 25 single writes | 372, 342 | 217, 236 | 2.5 ms for each member. The median latency rose from 10 to 43 ms. |
+| 100 single writes | 1,315 | 461 | The same period |
+| 500 single writes | 2,314 | 1,628 | The same period |
+
+So a single write that is not held costs what it did. All of the gain is from holding, and the period is now 2.5 ms for each member, and at least 20 ms.
+
+**Unresolved.** At 500 writes a second through one peer, on starved cores, that peer's admission queue answered 429 to 1 to 4% of them in one session, and to 34 to 42% in another. In the latter, 0.5.0 refused
+19 to 26%, with a median latency of 2.7 s against 0.3 s. In a third, there were 681 failures against none. A held write keeps its share of the entry peer's window until that expires, which may be the cause. But ending a hold at 20
+writes changed nothing. Measure this on an idle machine.
+
+| Other changes | Outcome |
+|---|---|
+| No link probes during a hold of 1 s | Kept. An estimated 0.45 cores at 1,000 peers; not measured. |
+| The leader decodes a write once | Kept. Not measured by itself. |
+| Appends of up to 16 KiB count as routine | Dropped: 452 against 457. |
+| A hold ends at 20 writes, instead of 20 ms after the 24th | Dropped: 1,974 and 1,274 writes a second against 2,010 and 1,532, with 128 writers that wait for replies and 5 peers. |
 
 ## Selected syncs never started on a slow disk
 
 The selection needed 3 followers that had synced when an entry became durable. If fsyncs are slower than the learners' replies, the leader and 2 followers make it durable first. All 5 voters then
-synced every write, and replied twice. The selection is now made at the next entry, and its timeout follows the usual commit time.
+synced every write, and replied twice. The selection is now made at the next entry, and its timeout follows the usual commit time. On a fast disk that changes nothing, and its gain on a slow one was not isolated.
 
 ## Compressing once
 
@@ -67,3 +91,10 @@ So it saves up to 20% of unbatched writes, and 3 to 11% once hedges reach the st
 hot topic. And after a leader's crash, a standby member lacks the last entries, and can answer nothing until the election.
 
 A longer hold saves more, and only when CPU is scarce: at 10 writes a second, 0.25 s leaves 2.9 appends. So the period now also follows the host's load. The loop's lag alone reacts only near saturation.
+
+## Sealed batches: not built
+
+A bulk load of realistic rows into 20 copies takes 865 µs a row, against 838 in 0.5.0. Of the 39 µs on each member, merges take 14, flushes 4 and checkpoints 2. Sealed batches would remove about 9, so
+they cannot reach the goal of 0.2 while every member merges for itself. Updating no learner during a load, and letting each copy the files afterwards, would give an estimated 2.2 times the rate.
+
+With 30 peers and 800,000 rows, one run each, a load took 45,201 rows a second against 44,917. With the settling afterwards, 5.1 s against 2.0, it was 35,050 against 40,358. The cause of the longer settling is unknown.
