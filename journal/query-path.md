@@ -71,9 +71,15 @@ The net gain is an estimated 5% of the CPU. It was not timed in a ring.
 | CPU per query, against 0.5.0 | Ratio |
 |---|---|
 | `embedding`, 2 × 100 peers, 8 contacted; after the replica's change, before the leaf kernel and cells | 0.84 (0.78 to 0.94) |
-| `topics`, 2 × 10 peers, 1.1 contacted; before the last merge | 0.91 (0.84 to 0.99), and 0.76 by `perf` after another start |
+| `embedding`, 2 × 10 peers, 1.8 contacted; all changes | 0.89 (0.86 to 0.91) |
+| `topics`, 2 × 10 peers, 1.1 contacted; all changes | 0.91 (0.69 to 0.99) |
+| The same before the last merge | 0.91 (0.84 to 0.99), and 0.76 by `perf` after another start |
 | The same with k = 200; queries far from all data; 5 repeated queries | 0.91; 0.83; 0.89 |
 | The same with a third filtered to 2.5% of the rows | 1.05 (0.62 to 1.79) |
+
+Both targets are missed in these rings, in which the entry's fixed cost is half of a query and cells save no call. By `perf`, with idle
+CPU, the small `embedding` ring went from 2,418 to 2,152 µs: the interpreter from 1,086 to 968, the kernels from 539 to 428, and Linux, libc,
+uvloop, msgspec and OpenSSL from 730 to 718.
 
 The worst workload is the filtered one, at about 5 ms for each filtered query. A filter of that selectivity exceeds a replica's slice,
 so it builds a mask in the worker thread for every query. The coordinator's part is small. A crowd that repeats queries costs no more
@@ -86,6 +92,8 @@ list), the vector 20 to 40, the hedge timer 25, the response's head 18, decoding
 
 - We expected the prototypes' 0.67 for `topics`. They ran about 12 functions at the entry. A path with hedges, leases, fair admission
   and one planner has about 60.
+- A third fewer functions cut the interpreter's time by only 11%. It follows the bytecodes, which fell by 19%: merging functions keeps their
+  bytecodes and their data. Only work that no longer runs counts.
 - `omit_defaults` does not shorten a msgspec struct that is encoded as an array. A new last field of `Query` would have been refused by
   0.5.0, so the coordinator's own options are in a subclass.
 - Encoding the response with `zip` and one call for all distances gained 7 µs of 67, and was not kept.
