@@ -2,6 +2,7 @@
 
 import functools
 import logging
+import math
 from collections.abc import Awaitable, Callable
 
 from topicring.index.compaction import Compaction
@@ -26,6 +27,8 @@ ROWS_PER_CHECK = 1024
 MAX_INLINE_ROWS = 512
 # A checkpoint frees the files that merges have replaced, once they have this size.
 MAX_REPLACED_BYTES = 64 << 20
+# A failed merge delays the next by this multiple of its duration, since it may fail again.
+RETRY_DELAY_FACTOR = 10
 
 
 class Compactor:
@@ -45,6 +48,7 @@ class Compactor:
         self._tasks = TaskSet(is_critical=False)
         self._is_running = self._is_indexing = False
         self._has_failed = False  # The retry waits for the next `check_idle_table`.
+        self._retry_time = -math.inf
         self._failure = ""  # The last one that was logged.
         self._written_count = 0  # Since the last periodic check.
         self._previous_written_count = MAX_STEADY_ROWS + 1  # A restart first applies its log.
@@ -77,7 +81,7 @@ class Compactor:
     def check_idle_table(self) -> None:
         """Called every few seconds: merge more thoroughly as the writes slow down."""
         self._previous_written_count, self._written_count = self._written_count, 0
-        if not self._is_compact:
+        if not self._is_compact and self._runtime.get_time() >= self._retry_time:
             self._has_failed = False
             self.check_table()
         if not self._is_indexing and (segments := self._get_table().list_segments_to_index()):
@@ -101,6 +105,7 @@ class Compactor:
             self._is_indexing = False
 
     async def _run_compaction(self, table: DescriptorTable, compaction: Compaction) -> None:
+        start_time = self._runtime.get_time()
         try:
             try:
                 is_resident = all(source.is_resident for source in compaction.sources)
@@ -116,7 +121,8 @@ class Compactor:
                 await self._request_checkpoint()
         except (CorruptDataError, DiskFailedError) as error:
             # The rows stay in their segments. The store repairs damage, and deletions free space.
-            self._has_failed = True
+            now = self._runtime.get_time()
+            self._has_failed, self._retry_time = True, now + RETRY_DELAY_FACTOR * (now - start_time)
             self._log_failure(error)
         except Exception:
             self._has_failed = True

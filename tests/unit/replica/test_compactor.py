@@ -19,10 +19,14 @@ class FailingRuntime:
     """Its first jobs raise `errors`."""
 
     def __init__(self, *errors):
-        self.call_count = 0
+        self.call_count = self.now = 0
         self._errors = list(errors)
 
+    def get_time(self):
+        return self.now
+
     async def run_in_worker(self, function):
+        self.now += 1
         self.call_count += 1
         if self._errors:
             raise self._errors.pop()
@@ -52,8 +56,8 @@ async def run_tasks():
 async def test_disk_error_postpones_a_merge(error, caplog):
     table, handle_exception = build_table(4), mock.Mock()
     asyncio.get_running_loop().set_exception_handler(handle_exception)
-    compactor = create_compactor(FailingRuntime(error, error), table)
-    for segment_count in (4, 4, 1):
+    compactor = create_compactor(runtime := FailingRuntime(error, error), table)
+    for runtime.now, segment_count in ((0, 4), (11, 4), (21, 4), (22, 1)):
         compactor.check_idle_table()
         await run_tasks()
         assert (len(table._segments), table.row_count) == (segment_count, 8000)
