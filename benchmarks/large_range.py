@@ -265,14 +265,20 @@ class Benchmark:
             time.sleep(20)
 
     def measure_source(self):
+        """A request for the manifest reads no range, so it times only the client and HTTP."""
         durations = []
         with self.measure_phase("source"), Client(self.cluster.urls[0]) as client:
             for row in random.sample(range(self.row_count), 50):
                 source, start_time = format_loaded_source(row, self.row_size), time.monotonic()
                 assert [each.source for each in client.list_descriptors(source=source)] == [source]
-                durations.append(1000 * (time.monotonic() - start_time))
-                time.sleep(0.2)
-        self.record_figures("source", lookup_ms=np.quantile(durations, [0.5, 1]).round(1).tolist())
+                duration = time.monotonic() - start_time
+                time.sleep(0.1)
+                start_time = time.monotonic()
+                client.get_exchange()
+                durations.append((1000 * duration, 1000 * (time.monotonic() - start_time)))
+                time.sleep(0.1)
+        lookup_ms, manifest_ms = np.quantile(durations, [0.5, 1], axis=0).round(1).T.tolist()
+        self.record_figures("source", lookup_ms=lookup_ms, manifest_ms=manifest_ms)
 
     def restart_last_peer(self, absence):
         """Return the peer, and the seconds from its start until it is ready."""
