@@ -23,6 +23,7 @@ from topicring.model.filters import Clause, Filter, IndexKey
 # together, or each of its searches would build them again.
 MAX_BYTES_PER_ROW = 32
 MAX_INDEX_COUNT = 16
+MAX_INHERITED_COUNT = 4  # Each reads the payloads of a merge again.
 # Each takes a lookup in the segment's own index of source hashes.
 MAX_HASHED_SOURCES = 16
 
@@ -39,6 +40,28 @@ def estimate_build_work(segment: Segment, fields: Iterable[IndexKey]) -> int:
 def is_indexing_due(segment: Segment) -> bool:
     """Return whether searches have spent as much as the missing indexes would cost to build."""
     return 0 < estimate_build_work(segment, segment.missing_fields) <= segment.unindexed_work
+
+
+def request_index(segment: Segment, fields: Iterable[IndexKey]) -> None:
+    """Make the build of one missing index due. A search that timed out has paid for no more."""
+    missing = tuple(field for field in fields if field not in segment.field_indexes)[:1]
+    segment.missing_fields, segment.unindexed_work = missing, estimate_build_work(segment, missing)
+
+
+def record_use(segment: Segment, fields: Iterable[IndexKey]) -> None:
+    recent_fields = dict.fromkeys((*fields, *segment.recent_fields))
+    segment.recent_fields = tuple(recent_fields)[:MAX_INHERITED_COUNT]
+
+
+def inherit_indexes(merged: Segment, sources: Iterable[Segment]) -> None:
+    """Build the indexes that searches have used on the largest source. Any thread may call this.
+
+    An inherited index that no search uses is not inherited again.
+    """
+    source = max(sources, key=lambda segment: len(segment.states))
+    fields = [field for field in source.recent_fields if field in source.field_indexes]
+    for field in fields:
+        _ensure_index(merged, field, fields)
 
 
 def build_missing_indexes(segments: Iterable[Segment]) -> None:

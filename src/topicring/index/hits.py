@@ -59,14 +59,15 @@ class PendingHits:
         self.load_payloads()
         return self.hits
 
-    def load_payloads(self) -> None:
-        """Like `load`, and leave the hits encoded."""
+    def load_payloads(self) -> int:
+        """Like `load`, and leave the hits encoded. Return the number of cache misses."""
         missing_gaps = []
         while not self.try_load():
             missing_gaps.append(gap := self._gaps.pop())
             self._segments[gap[2]].cold.payloads.prefetch_span(*gap[3:])
         self._gaps = missing_gaps[::-1]
         self._fill_gaps(may_block=True)
+        return len(missing_gaps)
 
     def try_load(self) -> bool:
         """Read cached payloads, and return False at the first that is not. This never blocks."""

@@ -104,6 +104,7 @@ class Segment:
         "hot_bytes",
         "missing_fields",
         "payload_bytes",
+        "recent_fields",
         "rotation",
         "search_segment",
         "states",
@@ -131,6 +132,7 @@ class Segment:
         # The work of the searches that lacked an index, and the fields that the last one lacked.
         self.unindexed_work = 0
         self.missing_fields: tuple[IndexKey, ...] = ()
+        self.recent_fields: tuple[IndexKey, ...] = ()  # Of the last filters, latest first.
         # These include the deleted rows.
         self.payload_bytes = int(arrays.payload_lengths.sum())
         self.encoded_bytes = len(states) * count_fixed_bytes(dimensions) + self.payload_bytes

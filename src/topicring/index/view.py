@@ -9,7 +9,14 @@ import numpy as np
 from topicring.curve.interval import Interval
 from topicring.curve.rotation import Rotation
 from topicring.index.columns import ColumnsList
-from topicring.index.field_index import estimate_build_work, find_candidates, select_rows
+from topicring.index.field_index import (
+    estimate_build_work,
+    find_candidates,
+    is_indexing_due,
+    record_use,
+    request_index,
+    select_rows,
+)
 from topicring.index.filtered_search import append_matches
 from topicring.index.hits import NO_HITS, PendingHits, encode_hits
 from topicring.index.pending_search import MAX_PASS_SEARCHES, PendingSearch, run_searches
@@ -31,6 +38,7 @@ MAX_CANDIDATE_COUNT = 4096  # Sorting them takes about 0.1 ms.
 MAX_UNMASKED_WORK = 200_000
 _LOOKUP_WORK = 2_000
 _COLD_READ_WORK = 300  # Of a cached payload.
+_DISK_READ_WORK = 3_000  # More, for each payload that was not.
 _PAGE_ROW_WORK = 40  # Of ordering and encoding a row of a page after the first.
 _MAX_PAGE_GROWTH = 8
 _MAX_PAGE_ROWS = 1 << 16
@@ -85,11 +93,13 @@ class TableView:
         if self.work > self._mask_due_work:
             return None
         first_work = self.work
-        result = self._find_hits(query, interval, first_work + max_work, may_block)
-        for segment, fields in self._missing_fields:
-            segment.missing_fields = fields
-            segment.unindexed_work += self.work - first_work
-        return result
+        try:
+            return self._find_hits(query, interval, first_work + max_work, may_block)
+        finally:  # A cancelled search counts too.
+            for segment, fields in self._missing_fields:
+                if not is_indexing_due(segment):
+                    segment.missing_fields = fields
+                segment.unindexed_work += self.work - first_work
 
     def _find_hits(
         self, query: Query, interval: Interval, final_work: int, may_block: bool
@@ -144,11 +154,20 @@ class TableView:
         if pending is None:
             return encoded
         if may_block:
-            pending.load_payloads()
+            self.work += _DISK_READ_WORK * pending.load_payloads()
         return bytes(pending.encoded) if pending.try_load() else None
 
     def search(self, query: Query, interval: Interval) -> FilteredHits:
         """Search without a limit. This blocks, and may build field indexes from every row."""
+        try:
+            return self._search_or_index(query, interval)
+        except TimeoutError:
+            # Otherwise every repetition could time out too, and no index would ever be finished.
+            for segment, fields in self._missing_fields:
+                request_index(segment, fields)
+            raise
+
+    def _search_or_index(self, query: Query, interval: Interval) -> FilteredHits:
         self._use_filter(query.filter)
         if self._missing_fields and (
             result := self.try_search(query, interval, self._mask_due_work - self.work, True)
@@ -218,6 +237,7 @@ class TableView:
         for index, segment in enumerate(self._segments if clauses else ()):
             if len(segment.states) < MIN_INDEXED_ROWS:
                 continue
+            record_use(segment, fields)
             self.work += _LOOKUP_WORK * min(len(clauses), 1 + len(segment.field_indexes))
             sparse_count = MIN_INDEXED_ROWS + len(segment.states) // SPARSE_DIVISOR
             max_count = min(sparse_count, MAX_CANDIDATE_COUNT)

@@ -125,6 +125,8 @@ class Dispatcher:
             self._send_error(origin, call_id, TopicringError("the handler was cancelled"))
         except Exception as error:
             self._send_error(origin, call_id, error)
+            # These refer to the task again, so its frames' locals would await a full collection.
+            error.__traceback__ = error.__context__ = error.__cause__ = None
 
     def _send_error(self, origin: Origin, call_id: int | None, error: Exception) -> None:
         if not isinstance(error, TopicringError):
