@@ -113,8 +113,19 @@ Release 0.5.0 cannot decode a longer row, and rows move between ranges, so the l
 had been bounded only by the old limit. Nesting could have reached 8,000 levels, and failed every client's decoder, so it ends at 512.
 One answer could have had 20 MB, so it ends at 8 MiB. The coordinator applies `fields`; replicas still send whole payloads.
 
+## Result
+
+[Costs](../docs/costs.md#one-large-range) has 5M rows on real peers. Two requirements were missed there. The peak in a merge was 1.36 times the memory after the load,
+against 1.3. The longest stall was 77 ms during merges, with 1 ms of the loop's own CPU, and 106 ms beside 500 writes a second, with 74 ms in their handlers.
+The guess for the first was the GIL, which the loop releases 40 times for one top 20. But beside a merge, one process searched with a p99 of 2.7 ms on free cores,
+and 5.7 ms on a single core, so three merging peers on 4 busy cores are the likelier cause.
+
 ## What failed
 
+- A filter that keeps 1 row in 5,000, on 630,000 rows with an evicted page cache and a re-harvest, was refused 45 times of 45. Release 0.5.0 answered all in about 0.4 s.
+  The search timed out among its cold reads, before it had recorded its work, so no index was ever built. Now a cancelled search counts and makes one build due,
+  a cache miss costs 11 times a hit, and a merge builds the indexes that were in use. Together: the first 3 of 45 are refused, and the median is 30 ms.
+  Each timed-out search had also kept its view, and so replaced segments, in a reference cycle through its traceback: 470 MB instead of 209.
 - A catch-up stalled the loop for 880 ms. The cause was older: every applied write copied the dictionary of unacknowledged writes.
 - The warm-up built a field index on one row, which took no sample, so the sampling kernel compiled during the first selective filter.
 - An applied deletion that is not yet on 3 disks must delay the reads that its rows would have matched. That read their payloads inside the apply.
