@@ -55,3 +55,16 @@ those 4 s commit at once.
 
 A paused leader still makes about 1 query in 10,000 partial. It lies within the radius of a write that was in doubt when the leader
 stopped, and the next leader cannot decide that write before the old leases expire, which is after the default timeout.
+
+## The final code at its own sustainable rate
+
+One run, on a quieter machine, where the ramp found 3,058 queries a second, as it once did for 0.5.0.
+
+| | 0.5.0 | Now | Target |
+|---|---|---|---|
+| In time at 2x | 23% | 102% | 80% |
+| In time at 5x | 7% | 26%; about 44% after the first 5 s | 50% |
+| Leader killed: p99; missed | 431 ms; 5.6% | 254 ms; 0.66% | 150 ms; 0.1% |
+| Two peers paused | 666 ms; 24% | 152 ms; 0.05% | 150 ms; 0.1% |
+
+At 5x, almost nothing was in time from the second to the fourth second, and the generator fell 308 ms behind.
