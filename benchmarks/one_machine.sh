@@ -18,7 +18,7 @@
 #
 # PROFILE selects the data, and SAMPLE_SIZE fits the grid to that many other vectors of it.
 # It measures the .venv of the working directory, so run one copy in two checkouts alternately to
-# compare them. It needs jq. The defaults need 32 cores, 90 GiB of memory and 60 GB in TMPDIR.
+# compare them. It needs jq. The defaults need 32 cores, 160 GiB of memory and 60 GB in TMPDIR.
 # With other PEERS, the rates and the harvest's sources are in proportion. BENCH_COMMAND may name
 # another checkout's `topicring`, so that one load generator measures both.
 # A run takes 7 to 10 minutes. TIME_LIMIT is the timeout, in seconds, of all steps but the cleanup.
