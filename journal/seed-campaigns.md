@@ -182,3 +182,13 @@ Three later seeds of that campaign failed. The last two have the message of 8102
 | 811176 | A recovery dropped applied entries. | [Bug 9.1](bugs/bug-9.1-expired-leader-deletes-committed-entries.md). |
 | 811403 | No member disputed a mistaken recovery. | That of 810202. Of 4 slots, p0 was destroyed and p1 cut off. The other two acknowledged nothing in the 134 s of the partition. |
 | 810671 | A rolled-back follower kept its id. | Another fault of the simulator. It rolled back a disk and its watermark by under 15 s, and required the leader to notice. But that leader handed over 50 ms later, 0.6 s before the follower was back, and only the leader of the same term knows what a follower has reported. This is the documented limit; 600 s of checked requests showed no loss. The wait now also ends when the follower enters a later term. |
+
+## During the rebuild of storage and writes
+
+Each campaign was stopped early, because the code had changed under it.
+
+| Commit | Seeds | Passed | Failures |
+|---|---|---|---|
+| 57b0549c, after the fix of 9.1 | From 820001 | 1,505 of 1,506 | 820874 needed `recover` with 5 voters. Two were wiped, a third quarantined its replica because its disk had no space for a retained copy, and then all hosts lost power. A retained copy is now made of links; that seed was not replayed with them. |
+| 7a466954, on format 4 | From 823001 | 326 of 326 | |
+| a732a2a7 | From 824001 | 566 of 568 | In 824339 and 824454, a peer never rejoined, because the simulated disk limit left out the losing side's quarantined copy, which stays by design. The limit now includes it, and both pass. |

@@ -233,7 +233,8 @@ def forbid_unexplained_damage(scheduler):
         node = file.handle.inode
         is_changed = xxhash.xxh3_128_digest(node.data) != file.ref.digest
         # The audit may read the state of a process whose unsynced files a power loss has torn.
-        is_torn = scheduler.current_process is scheduler.driver and not file.is_synced
+        process = getattr(file._store, "process", None)  # An image's store has none.
+        is_torn = process is not None and not process.is_alive and not file.is_synced
         is_explained = node.is_unreadable or (
             is_changed and (scheduler.has_damaged_disk or is_torn)
         )
@@ -255,6 +256,7 @@ class SimulatedDisk(DataDirectory):
         watermark = _SimulatedWatermark(drive, process)
         super().__init__(drive.file_system, "", watermark, lambda: _Executor(drive, process))
         self._store = _RecordingStore(drive, self.files)
+        self.files.process = process  # For `forbid_unexplained_damage`.
 
     async def measure_space(self):
         self.max_bytes = min(self._drive.max_bytes, 1 << 50)

@@ -50,7 +50,7 @@ class Exchange:
         self.fabric = Fabric(scheduler)
         self.monitor = OwnershipMonitor()
         self.counters = collections.Counter()
-        self.losing_group_ids = set()  # Of a mistaken recovery. Their copies stay, by design.
+        self.losing_group_ids = set()  # Of a dispute. Their copies stay, by design.
         self.traffic = {}
         self.hosts = []
         self.nodes = {}  # By name, without the decommissioned ones.

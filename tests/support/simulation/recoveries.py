@@ -88,6 +88,7 @@ async def _recover_twice(exchange, rng, survivors):
     await asyncio.sleep(1)
     await recover_ranges(exchange, first)
     exchange.monitor.fence_group(first.stored_identity.group_id)
+    exchange.losing_group_ids.add(first.stored_identity.group_id)
     first.kill()
     second.start()
     await recover_ranges(exchange, second)

@@ -48,7 +48,7 @@ def test_skewed_load_is_balanced(profile, is_sorted, group_size):
 
 
 def test_steady_traffic_moves_nothing(loaded_model):
-    loaded_model.workload.query_rate, loaded_model.workload.write_rate = 400, 500
+    loaded_model.workload.query_rate, loaded_model.workload.write_rate = 4000, 500
     loaded_model.run_for(300)
     assert not loaded_model.action_counts
 
@@ -108,7 +108,7 @@ def test_flash_crowd_shares_scarce_learners_evenly(loaded_model):
     assert set(loaded_model.action_counts) == {"Donate"}
 
 
-@pytest.mark.parametrize(("query_rate", "is_enlarged"), [(3000, False), (30_000, True)])
+@pytest.mark.parametrize(("query_rate", "is_enlarged"), [(8000, False), (30_000, True)])
 def test_large_group_grows_only_if_its_members_are_busy(query_rate, is_enlarged):
     model = build_model(400, group_size=20)
     load_rows(model, 1_500_000)
