@@ -19,6 +19,8 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _DESCRIPTOR_RETRY_DELAY = 0.05
+# A Python that was built for a glibc before 2.26, as conda-forge's is, has no `preadv2`.
+_HAS_NONBLOCKING_READS = hasattr(os, "RWF_NOWAIT")
 
 
 class OsFile:
@@ -54,6 +56,8 @@ class OsFile:
         return read_count
 
     def try_read_at(self, offset: int, byte_count: int) -> bytes | None:
+        if not _HAS_NONBLOCKING_READS:
+            return None
         buffer = bytearray(byte_count)
         try:
             read_count = os.preadv(self._descriptor, [buffer], offset, os.RWF_NOWAIT)
