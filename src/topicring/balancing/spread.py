@@ -29,6 +29,21 @@ def count_missing_voters(candidates: Sequence[Member], kind: str, group_count: i
     return max(0, group_count * VOTER_COUNT - eligible_count)
 
 
+def count_voter_slots(peers: Iterable[PeerInfo], group_count: int = 1) -> int:
+    """Return how many of `peers` can vote in `group_count` groups: one per credential in each."""
+    counts = Counter(peer.credential_name for peer in peers).values()
+    return sum(min(count, group_count) for count in counts)
+
+
+def count_possible_groups(peers: Iterable[PeerInfo]) -> int:
+    """Return the most groups of VOTER_COUNT voters that `peers` can form."""
+    counts = sorted(Counter(peer.credential_name for peer in peers).values())
+    # Without the k largest credentials, the rest must fill VOTER_COUNT - k slots of each group.
+    return min(
+        sum(counts[: max(0, len(counts) - k)]) // (VOTER_COUNT - k) for k in range(VOTER_COUNT)
+    )
+
+
 def find_region_aliases(members: Iterable[Member]) -> dict[str, str]:
     """Map each region of only one member to the largest region, unless the voters need it.
 

@@ -9,6 +9,7 @@ import msgspec
 from topicring.curve.interval import Interval
 from topicring.model.clocks import LeaseMode
 from topicring.model.impairment import Impairment
+from topicring.model.worker_names import get_credential_name
 
 # A majority of VOTER_COUNT is COPY_COUNT, so any 2 failures leave the data and a quorum.
 VOTER_COUNT = 5
@@ -29,7 +30,7 @@ def generate_id(rng: random.Random) -> int:
 
 
 class PeerInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    name: str  # As in the peer's certificate.
+    name: str  # As in the peer's certificate, or derived from that for a worker.
     address: str  # The advertised host:port of the peer protocol.
     host: str  # Peers with equal values share a failure domain.
     region: str
@@ -40,6 +41,11 @@ class PeerInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # A prefix of the kernel's boot id. Peers that share it and `host` share a monotonic clock.
     boot_id: str = ""
     avoids_voting: bool = False  # It votes and leads only if its group cannot do without it.
+
+    @property
+    def credential_name(self) -> str:
+        """The name in the certificate, which all workers of one `serve` command share."""
+        return get_credential_name(self.name)
 
 
 class Member(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
