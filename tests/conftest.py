@@ -7,6 +7,9 @@ from hypothesis import settings
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 # Bound kernels then refuse other arrays than they were compiled for, also in child processes.
 os.environ.setdefault("TOPICRING_CHECK_KERNELS", "1")
+for name in ("http_proxy", "https_proxy", "no_proxy"):  # The tests bring their own proxies.
+    os.environ.pop(name, None)
+    os.environ.pop(name.upper(), None)
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")

@@ -6,6 +6,7 @@ from collections import defaultdict
 from ssl import SSLContext
 from types import SimpleNamespace
 from typing import cast
+from urllib.parse import urlsplit
 
 import aiohttp
 from aiohttp.connector import Connection
@@ -20,6 +21,7 @@ from topicring.client.effects import (
 )
 from topicring.model.connection_id import CONNECTION_ID_HEADER, compute_connection_id
 from topicring.model.errors import InvalidRequestError
+from topicring.runtime.proxies import Proxy, ProxyError, ProxySettings
 
 # Further requests wait for a connection. For each peer, so that a silent one cannot block failover.
 MAX_CONNECTIONS_PER_PEER = 256
@@ -28,6 +30,7 @@ MAX_CONNECTIONS_PER_PEER = 256
 class AsyncTransport:
     def __init__(self, ssl_context: SSLContext | None) -> None:
         self._ssl_context = ssl_context
+        self._proxies = ProxySettings()
         # Created on first use, because it needs the running event loop.
         self._session: aiohttp.ClientSession | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -55,7 +58,9 @@ class AsyncTransport:
                     return TransportFailure(OSError("the client is closed"), may_have_arrived=False)
                 request = request.rebuild() if must_wait else request
                 if request.url == url:
-                    return await _exchange_messages(session, request)
+                    return await _exchange_messages(session, request, self._proxies.find_proxy(url))
+            except ProxyError as error:
+                return TransportFailure(error, may_have_arrived=False)
             finally:
                 slots.release()
 
@@ -86,12 +91,17 @@ class AsyncTransport:
         return self._session
 
 
-async def _exchange_messages(session: aiohttp.ClientSession, request: HttpRequest) -> Reply:
+async def _exchange_messages(
+    session: aiohttp.ClientSession, request: HttpRequest, proxy: Proxy | None
+) -> Reply:
     # Half, so that a request that was slow to connect still has time for its reply.
     timeout = aiohttp.ClientTimeout(
         connect=request.timeout / 2, sock_connect=CONNECT_TIMEOUT, ceil_threshold=math.inf
     )
-    attempt = _Attempt()
+    attempt, headers = _Attempt(), request.headers
+    forwarding_proxy = proxy if proxy and urlsplit(request.url).scheme == "http" else None
+    if forwarding_proxy:
+        headers = headers | forwarding_proxy.build_forwarding_headers()
     try:
         async with (
             asyncio.timeout(request.timeout),
@@ -99,7 +109,9 @@ async def _exchange_messages(session: aiohttp.ClientSession, request: HttpReques
                 request.method,
                 request.url + request.target,
                 data=request.body,
-                headers=request.headers,
+                headers=headers,
+                proxy=f"http://{proxy.address}" if proxy else None,
+                proxy_headers=proxy.headers if proxy else None,
                 allow_redirects=False,
                 timeout=timeout,
                 middlewares=(_send_once,),
@@ -108,8 +120,13 @@ async def _exchange_messages(session: aiohttp.ClientSession, request: HttpReques
         ):
             retry_after = response.headers.get("Retry-After", "")
             is_direct = cast(_Response, response).is_direct
-            return HttpResponse(response.status, await response.read(), retry_after, is_direct)
+            body = await response.read()
+            return HttpResponse(response.status, body, retry_after, is_direct, forwarding_proxy)
     except (aiohttp.ClientError, OSError) as error:
+        if proxy and isinstance(error, aiohttp.ClientHttpProxyError):
+            return TransportFailure(proxy.build_refusal(error.status), may_have_arrived=False)
+        if proxy and not (attempt.is_sent or isinstance(error, aiohttp.ClientSSLError)):
+            return TransportFailure(proxy.build_failure(error), may_have_arrived=False)
         return TransportFailure(error, may_have_arrived=attempt.is_sent)
 
 

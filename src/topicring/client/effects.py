@@ -9,6 +9,8 @@ from typing import TypeVar
 
 from msgspec import Struct
 
+from topicring.runtime.proxies import Proxy
+
 T = TypeVar("T")
 
 # An unreachable host must leave most of a deadline for the other URLs.
@@ -37,6 +39,7 @@ class HttpResponse(Struct, frozen=True):
     retry_after: str = ""
     # The peer named the client's own connection, so no proxy sent a copy. Never set with a 200.
     is_direct: bool = True
+    proxy: Proxy | None = None  # The environment's, if it has forwarded a plain HTTP request.
 
 
 class TransportFailure(Struct, frozen=True):

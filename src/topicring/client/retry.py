@@ -349,6 +349,8 @@ class RequestAttempts:
     ) -> TopicringError:
         """No peer wrote `response`. A proxy may send any status after it has forwarded a write."""
         message = f"unexpected response from {url}: HTTP {response.status}, {response.body[:200]!r}"
+        if response.proxy and response.status >= 400:
+            message = f"no peer answered at {url}: {response.proxy.build_refusal(response.status)}"
         for error_type in (OverloadedError, TooLargeError):
             if response.status == error_type.http_status:
                 self.has_unproven_refusal = True

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import os
 import selectors
+import socket
 import ssl
 import threading
 import time
@@ -20,6 +21,7 @@ from topicring.client.effects import (
     check_picklable,
 )
 from topicring.model.connection_id import CONNECTION_ID_HEADER, compute_connection_id
+from topicring.runtime.proxies import Proxy, ProxySettings
 
 MAX_IDLE_CONNECTIONS = 32
 
@@ -32,6 +34,7 @@ class _Connection(NamedTuple):
     url: str
     http: http.client.HTTPConnection
     id: str
+    forwarding_proxy: Proxy | None  # It gets the requests themselves, and not a TLS tunnel.
 
 
 class _Pool:
@@ -54,6 +57,7 @@ class SyncTransport:
 
     def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
         self._ssl_context = self._active_context = ssl_context
+        self._proxies = ProxySettings()
         self._pool = _Pool()
 
     def __reduce__(self) -> tuple[object, ...]:
@@ -106,8 +110,16 @@ class SyncTransport:
         # As text, it would import the IDNA codec, whose import lock a fork could inherit.
         host = connection.host.encode("ascii")
         deadline = time.monotonic() + min(request.timeout, CONNECT_TIMEOUT)
-        addresses = self._pool.resolver.resolve_name(host, connection.port, deadline)
-        connected = connect_socket(addresses, deadline)
+        if (proxy := self._proxies.find_proxy(request.url)) is None:
+            connected = self._connect_socket(host, connection.port, deadline)
+        else:
+            try:
+                connected = self._connect_socket(proxy.host.encode("ascii"), proxy.port, deadline)
+                if context:
+                    address = parts.netloc if parts.port else f"{parts.netloc.rstrip(':')}:443"
+                    _open_tunnel(connected, proxy, address, deadline)
+            except OSError as error:
+                raise proxy.build_failure(error) from None
         try:
             ends = connected.getsockname(), connected.getpeername()
         except OSError:
@@ -115,7 +127,23 @@ class SyncTransport:
             raise
         tls = context.wrap_socket(connected, server_hostname=host) if context else None
         connection.sock = tls or connected
-        return _Connection(request.url, connection, compute_connection_id(tls, *ends))
+        connection_id = compute_connection_id(tls, *ends)
+        return _Connection(request.url, connection, connection_id, None if tls else proxy)
+
+    def _connect_socket(self, host: bytes, port: int, deadline: float) -> socket.socket:
+        return connect_socket(self._pool.resolver.resolve_name(host, port, deadline), deadline)
+
+
+def _open_tunnel(connected: socket.socket, proxy: Proxy, address: str, deadline: float) -> None:
+    try:
+        connected.sendall(proxy.build_tunnel_request(address))
+        head = bytearray()
+        while not proxy.extend_tunnel_response(head, connected.recv(4096)):
+            if time.monotonic() > deadline:
+                raise TimeoutError("timed out")
+    except BaseException:
+        connected.close()
+        raise
 
 
 def _take_connection(pool: _Pool, url: str) -> _Connection | None:
@@ -148,10 +176,13 @@ def _exchange_messages(pooled: _Connection, request: HttpRequest, deadline: floa
             raise TimeoutError("timed out")
         connected_socket.settimeout(remaining)
 
-    target = urlsplit(request.url).path + request.target
+    if proxy := pooled.forwarding_proxy:
+        prefix, headers = request.url, request.headers | proxy.build_forwarding_headers()
+    else:
+        prefix, headers = urlsplit(request.url).path, request.headers
     try:
         apply_deadline()
-        connection.request(request.method, target, request.body, request.headers)
+        connection.request(request.method, prefix + request.target, request.body, headers)
     except OSError as error:
         # A proxy may refuse a large body, and close the connection before it has all been sent.
         with contextlib.suppress(OSError, http.client.HTTPException):
@@ -159,7 +190,7 @@ def _exchange_messages(pooled: _Connection, request: HttpRequest, deadline: floa
             with connection.getresponse() as response:
                 connection.close()
                 if 400 <= response.status < 500:
-                    return HttpResponse(response.status, b"")
+                    return HttpResponse(response.status, b"", proxy=proxy)
         raise _IncompleteRequestError(f"cannot send the request: {error}") from error
     apply_deadline()
     with connection.getresponse() as response:
@@ -171,4 +202,4 @@ def _exchange_messages(pooled: _Connection, request: HttpRequest, deadline: floa
             raise http.client.IncompleteRead(b"".join(chunks), response.length)
         retry_after = response.getheader("Retry-After", "")
         is_direct = response.getheader(CONNECTION_ID_HEADER) == pooled.id
-        return HttpResponse(response.status, b"".join(chunks), retry_after, is_direct)
+        return HttpResponse(response.status, b"".join(chunks), retry_after, is_direct, proxy)

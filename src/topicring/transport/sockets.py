@@ -12,6 +12,9 @@ from contextlib import ExitStack
 
 import aiohappyeyeballs
 
+from topicring.runtime.proxies import Proxy
+from topicring.transport.resolver import Resolver
+
 # Between the starts of the attempts at consecutive addresses of one name (RFC 8305).
 CONNECTION_ATTEMPT_DELAY = 0.25
 
@@ -57,6 +60,24 @@ async def connect_socket(addresses: list[aiohappyeyeballs.AddrInfoType]) -> sock
     return await aiohappyeyeballs.start_connection(
         addresses, happy_eyeballs_delay=CONNECTION_ATTEMPT_DELAY
     )
+
+
+async def open_tunnel(proxy: Proxy, address: str, resolver: Resolver) -> socket.socket:
+    """Connect to `address` through `proxy`, which also resolves its name."""
+    loop, head = asyncio.get_running_loop(), bytearray()
+    if not (address.isascii() and address.isprintable()) or " " in address:
+        raise OSError(f"an address behind {proxy} must be printable ASCII, got {address!r}")
+    with ExitStack() as cleanup:
+        try:
+            addresses = await resolver.resolve_host(proxy.host, proxy.port)
+            connected = cleanup.enter_context(await connect_socket(addresses))
+            await loop.sock_sendall(connected, proxy.build_tunnel_request(address))
+            while not proxy.extend_tunnel_response(head, await loop.sock_recv(connected, 4096)):
+                pass
+        except OSError as error:
+            raise proxy.build_failure(error) from None
+        cleanup.pop_all()
+    return connected
 
 
 def count_unacknowledged_bytes(transport: asyncio.Transport) -> int:

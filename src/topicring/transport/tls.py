@@ -17,6 +17,7 @@ from typing import Any, cast
 
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.environment import SystemRuntime
+from topicring.runtime.proxies import ProxySettings
 from topicring.transport.address import parse_address
 from topicring.transport.frames import LENGTH, LENGTH_BYTES, FrameReader, ProtocolError
 from topicring.transport.network import (
@@ -33,6 +34,7 @@ from topicring.transport.sockets import (
     count_unacknowledged_bytes,
     is_ip_address,
     limit_connection_count,
+    open_tunnel,
 )
 from topicring.transport.tls_records import (
     RECORD_BYTES,
@@ -68,7 +70,9 @@ class TlsNetwork:
         listen_address: str | None,
         server_context: ssl.SSLContext,
         client_context: ssl.SSLContext,
+        proxies: ProxySettings | None = None,
     ) -> None:
+        self._proxies = proxies
         self.replace_contexts(server_context, client_context)
         self._listen_address = listen_address
         self._servers: list[asyncio.Server] = []
@@ -114,7 +118,10 @@ class TlsNetwork:
 
         try:
             host, port = parse_address(address)
-            if is_ip_address(host):  # It needs no resolver thread.
+            if self._proxies and (proxy := self._proxies.find_proxy(f"https://{address}")):
+                connected = await open_tunnel(proxy, address, self._resolver)
+                _, connection = await loop.create_connection(create_protocol, sock=connected)
+            elif is_ip_address(host):  # It needs no resolver thread.
                 _, connection = await loop.create_connection(create_protocol, host, port)
             else:
                 connected = await connect_socket(await self._resolver.resolve_host(host, port))

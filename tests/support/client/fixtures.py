@@ -45,12 +45,12 @@ def client(client_type, server):
         yield client
 
 
-def write_self_signed_certificate(path):
+def write_self_signed_certificate(path, host="localhost"):
     key = ec.generate_private_key(ec.SECP256R1())
-    name = x509.Name.from_rfc4514_string("CN=localhost")
+    name = x509.Name.from_rfc4514_string(f"CN={host}")
     validity = datetime.datetime(2020, 1, 1), datetime.datetime(2120, 1, 1)
     builder = x509.CertificateBuilder(name, name, key.public_key(), 1, *validity)
-    alternative_name = x509.SubjectAlternativeName([x509.DNSName("localhost")])
+    alternative_name = x509.SubjectAlternativeName([x509.DNSName(host)])
     certificate = builder.add_extension(alternative_name, False).sign(key, hashes.SHA256())
     pem = serialization.Encoding.PEM
     key_bytes = key.private_bytes(

@@ -266,6 +266,7 @@ def test_client_and_its_commands_load_nothing_of_the_server(module):
     code = f"from topicring import Client; import sys, topicring.cli.{module}; print(*sys.modules)"
     modules = set(subprocess.check_output([sys.executable, "-c", code], text=True).split())
     assert not modules & {"numba", "numpy", "aiohttp", "asyncio", "rich", "cryptography"}
-    modules -= {"topicring.runtime", "topicring.runtime.files"}  # Import only the standard library.
+    # These import only the standard library.
+    modules -= {"topicring.runtime", "topicring.runtime.files", "topicring.runtime.proxies"}
     packages = {name.split(".")[1] for name in modules if name.startswith("topicring.")}
     assert packages == {"cli", "client", "files", "model", "curve"}

@@ -12,7 +12,9 @@ from unittest import mock
 import pytest
 import uvloop
 
+from tests.support.http_proxy import HttpProxy
 from tests.support.transport import ECHO, MANIFEST, NOTIFY, SLEEP, register_methods
+from topicring.cli.peer_connection import open_endpoint as open_command_endpoint
 from topicring.model.ring import PeerInfo
 from topicring.protocol.method import CallError, NoReplyError, NotSentError
 from topicring.runtime.environment import SystemRuntime
@@ -204,3 +206,16 @@ async def test_connect_can_be_cancelled_in_any_loop_iteration(authority, a, b):
 def close_connection(connection):
     connection.close()
     return mock.Mock()
+
+
+@use_real_endpoints
+async def test_command_reaches_a_peer_through_the_proxy_of_the_environment(authority, a, _):
+    with (
+        HttpProxy({"a.test:443": parse_address(a.local.address)}, "alice:secret") as proxy,
+        mock.patch.dict("os.environ", HTTPS_PROXY=f"alice:secret@{proxy.address}"),
+    ):
+        async with open_command_endpoint(authority.issue_peer("c"), 60) as command:
+            assert (await command.open_link("a.test:443", 30)).peer == a.local
+            assert await command.call(a.local, SLEEP, 0.0, 30) is not None
+            with pytest.raises(NotSentError, match=r"a.test:7401: the proxy .* HTTP 403"):
+                await command.identify("a.test:7401", 30)
