@@ -3,9 +3,12 @@
 A write of another benchmark instance may be reflected in a read or not.
 """
 
+import functools
 import itertools
 import math
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -101,15 +104,32 @@ class _WrittenRegisters:
 
 
 def _find_nearest_loaded(settings: Settings, queries: Vectors) -> list[dict[str, Register]]:
+    """Return, for each query, the nearest loaded rows of every part."""
+    parts = workload.list_parts(settings.descriptor_count, settings.data_seed)
+    thread_count = max(settings.process_count // max(len(parts), 1), 1)
+    search_part = functools.partial(_find_nearest_in_part, settings, queries, thread_count)
+    if len(parts) > 1:
+        with ProcessPoolExecutor(settings.process_count, get_context("spawn")) as processes:
+            results = list(processes.map(search_part, parts))
+    else:
+        results = list(map(search_part, parts))
+    return [
+        {name: register for result in results for name, register in result[index].items()}
+        for index in range(len(queries))
+    ]
+
+
+def _find_nearest_in_part(
+    settings: Settings, queries: Vectors, thread_count: int, part: workload.Part
+) -> list[dict[str, Register]]:
     """Generate the rows twice, so that only one chunk is in memory."""
-    all_rows = find_nearest_rows(
-        _generate_loaded_chunks(settings), queries, settings.k + TIE_ROWS, settings.process_count
-    )
+    chunks = workload.generate_part_chunks(settings.profile, [part])
+    all_rows = find_nearest_rows(chunks, queries, settings.k + TIE_ROWS, thread_count)
     indexes = np.unique(np.array([row for rows in all_rows for row in rows], np.int64))
     loaded, start = {}, 0
-    for chunk in _generate_loaded_chunks(settings):
+    for chunk in workload.generate_part_chunks(settings.profile, [part]):
         for row in indexes[(start <= indexes) & (indexes < start + len(chunk))].tolist():
-            source = format_loaded_source(row, settings.row_size)
+            source = format_loaded_source(part.first_row + row, settings.row_size)
             loaded[row] = Register(source, chunk[row - start].copy(), None, _PRESENT)
         start += len(chunk)
     return [{loaded[row].name: loaded[row] for row in rows} for rows in all_rows]
@@ -170,7 +190,10 @@ class ListingChecker:
         self, settings: Settings, writes: list[Write], catalogs: Sequence[Catalog] = ()
     ) -> None:
         self._written = _WrittenRegisters(settings, writes, catalogs)
-        fingerprints = map(_compute_fingerprints, _generate_loaded_chunks(settings))
+        parts = workload.list_parts(settings.descriptor_count, settings.data_seed)
+        fingerprints = map(
+            _compute_fingerprints, workload.generate_part_chunks(settings.profile, parts)
+        )
         self._fingerprints = np.concatenate([np.empty(0, np.uint32), *fingerprints])
         self._is_listed = bytearray(settings.descriptor_count)
         self._written_rows: dict[Register | str, reads.Row] = {}
@@ -218,12 +241,6 @@ class ListingChecker:
         if register := self._written.find_register(descriptor.source):
             return reads.Row(register, descriptor.id, _PRESENT, vector=descriptor.vector)
         return self._written.harvest.convert_row(descriptor)
-
-
-def _generate_loaded_chunks(settings: Settings) -> Iterator[Vectors]:
-    return workload.generate_vector_chunks(
-        settings.profile, settings.descriptor_count, settings.data_seed
-    )
 
 
 def _compute_fingerprints(vectors: Vectors) -> NDArray[np.uint32]:

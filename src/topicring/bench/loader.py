@@ -19,7 +19,7 @@ Batch = tuple[NDArray[np.int64], workload.Vectors]  # Row indices and their vect
 
 
 async def load_share(target: Target, settings: Settings, worker_index: int) -> float:
-    """Register every row whose index is `worker_index` modulo the process count.
+    """Register every row whose index in its part is `worker_index` modulo the process count.
 
     Returns the monotonic time of the first request. Sorting the rows takes seconds before it.
     """
@@ -44,27 +44,35 @@ async def load_share(target: Target, settings: Settings, worker_index: int) -> f
 def generate_batches(settings: Settings, worker_index: int) -> Iterator[Batch]:
     stride = settings.process_count
     chunk_size = settings.batch_size * stride
-    chunks = workload.generate_vector_chunks(
-        settings.profile, settings.descriptor_count, settings.data_seed, chunk_size
-    )
-    for number, chunk in enumerate(chunks):
-        rows = np.arange(worker_index, len(chunk), stride, dtype=np.int64)
-        if len(rows):
-            yield number * chunk_size + rows, chunk[rows]
+    for first_row, row_count, seed in list_loaded_parts(settings):
+        chunks = workload.generate_vector_chunks(settings.profile, row_count, seed, chunk_size)
+        for number, chunk in enumerate(chunks):
+            rows = np.arange(worker_index, len(chunk), stride, dtype=np.int64)
+            if len(rows):
+                yield first_row + number * chunk_size + rows, chunk[rows]
 
 
 def generate_sorted_batches(settings: Settings, worker_index: int) -> Iterator[Batch]:
-    stride = settings.process_count
-    topics = workload.generate_topics(
-        settings.profile, settings.descriptor_count, settings.data_seed
-    )
-    order = np.argsort(topics[worker_index::stride], kind="stable")
-    vectors = np.empty((len(order), workload.DIMENSIONS), np.float32)
-    for indices, batch_vectors in generate_batches(settings, worker_index):
-        vectors[indices // stride] = batch_vectors
+    if not (batches := list(generate_batches(settings, worker_index))):
+        return
+    indices, vectors = map(np.concatenate, zip(*batches, strict=True))
+    batches.clear()
+    topics = [
+        workload.generate_topics(settings.profile, row_count, seed)[
+            worker_index :: settings.process_count
+        ]
+        for _, row_count, seed in list_loaded_parts(settings)
+    ]
+    order = np.argsort(np.concatenate(topics), kind="stable")
     for start in range(0, len(order), settings.batch_size):
         rows = order[start : start + settings.batch_size]
-        yield rows * stride + worker_index, vectors[rows]
+        yield indices[rows], vectors[rows]
+
+
+def list_loaded_parts(settings: Settings) -> list[workload.Part]:
+    """Return the parts that this instance loads."""
+    number, count = settings.load_share
+    return workload.list_parts(settings.descriptor_count, settings.data_seed)[number - 1 :: count]
 
 
 def _build_descriptors(batch: Batch, row_size: RowSize) -> list[RegisterRequest]:

@@ -9,6 +9,7 @@ from rich.table import Table
 from rich.text import Text
 
 from topicring.bench.driver import LATENCY_LIMIT
+from topicring.bench.loader import list_loaded_parts
 from topicring.bench.measurements import (
     Histogram,
     Measurements,
@@ -71,7 +72,8 @@ def build_table(title: str, columns: list[Figures]) -> Table:
 
 
 def _summarize_load(measurements: Measurements) -> Figures:
-    load, count = measurements.load, measurements.settings.descriptor_count
+    load = measurements.load
+    count = sum(part.row_count for part in list_loaded_parts(measurements.settings))
     settled_rate = None
     if load is not None and load.settle_seconds is not None:
         settled_rate = count / (load.seconds + load.settle_seconds)

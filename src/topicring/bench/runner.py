@@ -14,7 +14,7 @@ from topicring.bench.checker import ListingChecker, Violation, check_answers
 from topicring.bench.driver import drive_share
 from topicring.bench.history import History, Write, encode_registration
 from topicring.bench.http_client import HttpClient
-from topicring.bench.loader import load_share
+from topicring.bench.loader import list_loaded_parts, load_share
 from topicring.bench.measurements import Load, Measurements, Stage, increment_count, merge_traffic
 from topicring.bench.rows import format_loaded_source
 from topicring.bench.settings import BenchmarkError, Settings, Target
@@ -119,9 +119,8 @@ class _Benchmark:
         settings = self._settings
         if settings.load != "auto" or not settings.descriptor_count:
             return settings.load == "always"
-        chunks = workload.generate_vector_chunks(
-            settings.profile, settings.descriptor_count, settings.data_seed
-        )
+        parts = workload.list_parts(settings.descriptor_count, settings.data_seed)
+        chunks = workload.generate_part_chunks(settings.profile, parts)
         hits = await self._api.find_nearest(next(chunks)[0].tolist())
         if not hits:
             return True
@@ -143,7 +142,8 @@ class _Benchmark:
         return sum(entry.descriptor_count for entry in ring.ranges)
 
     async def _load_profile(self) -> float:
-        self._report_progress(f"Loading {self._settings.descriptor_count:,} descriptors")
+        row_count = sum(part.row_count for part in list_loaded_parts(self._settings))
+        self._report_progress(f"Loading {row_count:,} descriptors")
         loading = self._workers.run_shares(load_share, self._target, self._settings)
         while (await asyncio.wait([loading], timeout=PROGRESS_INTERVAL))[1]:
             self._report_progress(f"  about {await self._count_descriptors():,} so far")

@@ -33,6 +33,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     data_seed: int = 1
     load: Literal["auto", "always", "never"] = "auto"
     load_order: Literal["random", "topic"] = "random"
+    load_share: tuple[int, int] = (1, 1)  # This instance's number, from 1, and the instance count.
     load_concurrency: int = 4
     batch_size: int = 5_000
     settle_time: float = 10.0

@@ -16,6 +16,7 @@ import functools
 from collections.abc import Iterator
 from dataclasses import dataclass
 from importlib import resources
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,6 +28,7 @@ PROFILES = ("topics", "blob", "uniform", "sphere", "embedding")
 HOT_FRACTION = 0.4
 COLD_TOPIC_COUNT = 1900
 MODEL_SEED = 20270108
+PART_ROW_COUNT = 1 << 24
 _BLOCK_ROW_COUNT = 4096
 _STREAM_BLOCK_ROWS = 256
 
@@ -39,6 +41,21 @@ class TopicModel:
     # Each topic's deviation on each axis. For `embedding`, Cholesky factors, with the topic last.
     scales: Vectors
     weights: NDArray[np.float64]
+
+
+class Part(NamedTuple):
+    """Loaded rows with a seed of their own, so that several machines can generate them at once."""
+
+    first_row: int
+    row_count: int
+    seed: int
+
+
+def list_parts(row_count: int, seed: int) -> list[Part]:
+    return [
+        Part(first_row, min(PART_ROW_COUNT, row_count - first_row), seed + (index << 40))
+        for index, first_row in enumerate(range(0, row_count, PART_ROW_COUNT))
+    ]
 
 
 def get_metric(profile: str) -> Metric:
@@ -87,6 +104,11 @@ def generate_vector_chunks(
     # All topics are drawn before any coordinate, so the rows do not depend on chunk_size.
     for topics in [_draw_topics(model, size, rng) for size in sizes]:
         yield _sample_topics(profile, model, topics, rng)
+
+
+def generate_part_chunks(profile: str, parts: list[Part]) -> Iterator[Vectors]:
+    for _, row_count, seed in parts:
+        yield from generate_vector_chunks(profile, row_count, seed)
 
 
 def generate_vectors(profile: str, count: int, seed: int) -> Vectors:

@@ -54,6 +54,13 @@ def _parse_rates(context: click.Context, option: click.Parameter, text: str) -> 
     return tuple(_NUMBER.convert(part, option, context) for part in text.split(","))
 
 
+def _parse_share(context: click.Context, option: click.Parameter, text: str) -> tuple[int, int]:
+    number, _, count = text.partition("/")
+    if not (number.isdecimal() and count.isdecimal() and 1 <= int(number) <= int(count)):
+        raise click.BadParameter(f"expected I/N with 1 <= I <= N, got {text!r}")
+    return int(number), int(count)
+
+
 @click.command("bench")
 @click.option("--peers", type=click.IntRange(min=3), help="Start a local exchange of this size.")
 @click.option("--group-size", type=int, help="Of the local exchange.")
@@ -86,6 +93,13 @@ def _parse_rates(context: click.Context, option: click.Parameter, text: str) -> 
 @_add_setting("--data-seed", _COUNT, "Selects the loaded descriptors.")
 @_add_setting("--load", click.Choice(["auto", "always", "never"]), "auto loads an empty exchange.")
 @_add_setting("--load-order", click.Choice(["random", "topic"]), "The order of the loaded rows.")
+@click.option(
+    "--load-share",
+    default="1/1",
+    callback=_parse_share,
+    metavar="I/N",
+    help=f"Load as instance I of N, in parts of {workload.PART_ROW_COUNT:,}. Needs --load always.",
+)
 @_add_setting("--load-concurrency", click.IntRange(1, 256), "Batches in flight per process.")
 @_add_setting("--batch-size", click.IntRange(1, MAX_BATCH_SIZE), "Descriptors per loaded batch.")
 @_add_setting("--settle-time", _NUMBER, "Seconds without a handoff that count as settled.")
@@ -149,6 +163,8 @@ def run_bench(
     if report_paths:
         measurements = merge_measurements([_read_measurements(path) for path in report_paths])
     else:
+        if options["load_share"] != (1, 1) and options["load"] != "always":
+            raise click.UsageError("--load-share needs --load always")
         if options["seed"] is None:
             options["seed"] = random.getrandbits(32)
         settings = Settings(**{name: options.pop(name) for name in Settings.__struct_fields__})

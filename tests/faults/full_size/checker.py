@@ -13,7 +13,7 @@ from tests.faults.full_size.digest import (
 from tests.support.batches import encode_vectors
 from tests.support.faults.checker import Checker, Violation, find_neighbours, select_answers
 from tests.support.faults.history import Listing
-from topicring.bench.workload import DIMENSIONS, generate_vector_chunks
+from topicring.bench.workload import DIMENSIONS, generate_part_chunks, list_parts
 from topicring.curve.grid import Grid
 from topicring.oracle.distances import compute_distances
 from topicring.oracle.search import BoxTree
@@ -29,7 +29,7 @@ class LoadedRows:
         vectors = np.empty((row_count, DIMENSIONS), np.float32)
         prefixes = np.empty(row_count, np.uint64)
         start = checksum = 0
-        for chunk in generate_vector_chunks("topics", row_count, DATA_SEED):
+        for chunk in generate_part_chunks("topics", list_parts(row_count, DATA_SEED)):
             indexes = np.arange(start, start := start + len(chunk))
             vectors[indexes] = chunk
             prefixes[indexes] = encode_vectors(grid, chunk).view(">u8")[:, 0]

@@ -97,6 +97,19 @@ def test_faulty_answers_are_classified(hits, expected):
     assert check_hits(hits) == expected
 
 
+def test_answers_are_checked_against_every_part(monkeypatch):
+    monkeypatch.setattr(workload, "PART_ROW_COUNT", 200)
+    vectors = np.vstack([*workload.generate_part_chunks("topics", workload.list_parts(500, 1))])
+    hits = rank_descriptors(
+        replace(row, vector=vector) for row, vector in zip(LOADED, vectors.tolist(), strict=True)
+    )
+    assert check_hits(hits[:5]) == set()
+    last_part_hit = next(hit for hit in hits if hit.id >= "0400")
+    settings = replace(SETTINGS, k=hits.index(last_part_hit) + 1)
+    hits.remove(last_part_hit)
+    assert check_hits(hits[: settings.k], settings=settings) == {"lost"}
+
+
 def test_fewer_descriptors_than_k_must_all_be_returned():
     settings = replace(SETTINGS, k=1000)
     assert check_hits(HITS, settings=settings) == set()

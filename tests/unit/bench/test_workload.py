@@ -34,6 +34,24 @@ def test_workers_load_every_row_once(generate):
     assert np.array_equal(vectors, workload.generate_vectors("topics", 1001, 1)[indices])
 
 
+@pytest.mark.parametrize("generate", [loader.generate_batches, loader.generate_sorted_batches])
+def test_instances_load_every_part_once(generate, monkeypatch):
+    monkeypatch.setattr(workload, "PART_ROW_COUNT", 301)
+    batches = [
+        batch
+        for number in (1, 2, 3)
+        for worker in range(2)
+        for batch in generate(
+            Settings(descriptor_count=1001, batch_size=50, load_share=(number, 3)), worker
+        )
+    ]
+    indices, vectors = map(np.concatenate, zip(*batches, strict=True))
+    expected = np.vstack([*workload.generate_part_chunks("topics", workload.list_parts(1001, 1))])
+    assert sorted(indices) == list(range(1001))
+    assert np.array_equal(vectors, expected[indices])
+    assert len(np.unique(vectors, axis=0)) == 1001
+
+
 def test_sorted_load_goes_topic_by_topic():
     [(_, vectors)] = loader.generate_sorted_batches(Settings(descriptor_count=400), 0)
     centers = workload.build_topic_model("topics").centers
