@@ -26,6 +26,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Segment files, with payloads on disk](segment-files.md)
 - [The text encoder](text-encoder.md)
 - [The rebuilt storage, writes and queries, on larger rings](rebuild-at-scale.md)
+- [Where the time goes](where-time-goes.md)
 - [Time bounds compare instants](time-bounds.md)
 
 ## Writes

@@ -101,6 +101,12 @@ async def test_wall_clocks_jump(start_exchange, tmp_path):
     [key_range] = await exchange.wait_until_healthy()
     for name in names:
         set_clock_offset(tmp_path / name, -DAY)
+
+    async def are_clocks_plausible():
+        """The leader reads the voters' clocks only in their replies."""
+        return not any("clock_error_seconds" in item for item in await exchange.fetch_statuses())
+
+    await wait_until(are_clocks_plausible, "the median of the voters' clocks has the new offset")
     write = await exchange.recorder.send_write([exchange.workload.create_row()])
     assert write.error_code == "clock_skew"
     assert (await exchange.recorder.send_query(write.rows[0].vector)).is_complete
