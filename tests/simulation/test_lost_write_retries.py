@@ -28,7 +28,7 @@ async def lose_deletion(harness, lead=0.0, outage_duration=0.0):
     """Return the recovered nodes, a row, and the id of its deletion, which the recovery lost."""
     [nodes] = await harness.start_groups(1)
     stale, *lost = sort_leader_last(nodes)
-    rows = stale.replica.state.table.get_rows(get_keys(stale)[0])
+    rows = stale.replica.state.table.select_keys(get_keys(stale)[0]).read_batch()
     request_id = create_request_id(stale, lead)
     stale.kill()
     assert not isinstance(await delete_key(lost[0], rows.get_key(0), request_id), Exception)

@@ -100,7 +100,7 @@ async def test_key_whose_deletion_is_on_only_two_disks_is_not_reported_as_delete
     )
     survivor.kill()
     assert not await client.send_source_deletion(request, 3.0, portal.node)
-    assert not any(len(node.replica.state.table.get_rows(key)) for node in wiped)
+    assert not any(len(node.replica.state.table.select_keys(key)) for node in wiped)
     assert not await client.send_source_deletion(request, 3.0, portal.node)
     assert not await client.query(client.history.get_vector(key), 5, node=portal.node)
 

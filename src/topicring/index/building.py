@@ -19,13 +19,18 @@ from topicring.index.columns import (
 )
 from topicring.index.compression import SAMPLE_BYTES, Dictionary, choose_dictionary
 from topicring.index.keys import HASH_MULTIPLIER, hash_key
+from topicring.index.memory import allocate_memory
 from topicring.index.records import (
     RECORD_HEADER_BYTES,
+    RecordColumns,
+    choose_templates,
     encode_records,
     find_source_field,
+    find_template_rows,
     hash_bytes,
+    transcode_records,
 )
-from topicring.index.row_selection import RowSelection, compute_digests
+from topicring.index.row_selection import Part, RowSelection, compute_digests
 from topicring.index.rows import BLOOM_ROWS_PER_WORD, fill_bloom_filter
 from topicring.index.search.structure import build_structure
 from topicring.index.segment import (
@@ -65,9 +70,11 @@ class _RowData(NamedTuple):
     checksums: NDArray[np.uint32]
     source_hashes: NDArray[np.uint32]
     payload_lengths: NDArray[np.uint16]
-    head_lengths: Bytes
-    heads: Bytes  # See `index.records`.
     cold_digests: NDArray[np.uint64]
+
+
+# `_RowData`, and then the length and the bytes of each row's head: see `index.records`.
+_BatchData = tuple[NDArray[Any], ...]
 
 
 class _RecordWriter:
@@ -108,7 +115,7 @@ def build_segment(
     store: FileStore | None = None,
 ) -> Segment:
     """Return the segment of non-empty `batches`, whose keys ascend. It blocks on `store`."""
-    described: Iterator[tuple[_RowData, Spans]] = (_describe_batch(b, bounds) for b in batches)
+    described: Iterator[tuple[_BatchData, Spans]] = (_describe_batch(b, bounds) for b in batches)
     dictionary = None
     if store is not None:
         dictionary, described = _choose_stream_dictionary(described)
@@ -116,14 +123,16 @@ def build_segment(
     for part, cold_payloads in described:
         parts.append(part)
         writer.write_payloads(cold_payloads)
-    row_count, dimensions = sum(len(part.keys) for part in parts), parts[0].vectors.shape[1]
+    row_count, dimensions = sum(len(part[0]) for part in parts), parts[0][1].shape[1]
     structure, keys, vectors = _allocate_rows(row_count, dimensions)
     columns = list(zip(*parts, strict=True))
     parts.clear()
     arrays = [np.concatenate(columns.pop(0), out=target) for target in (keys, vectors)]
     arrays += map(_concatenate_arrays, columns)
     columns.clear()
-    return _finish_segment(_RowData(*arrays), structure, rotation, writer)  # type: ignore[arg-type]
+    rows = _RowData(*arrays[:-2])
+    records = _encode_heads(view_read_only(arrays.pop()), arrays.pop(), rows.payload_lengths)
+    return _finish_segment(rows, records, structure, rotation, writer)
 
 
 def merge_segments(
@@ -144,8 +153,8 @@ def merge_segments(
     cuts = np.unique(offsets.searchsorted([*range(0, offsets[-1], _CHUNK_BYTES), offsets[-1]]))
     for start, stop in itertools.pairwise(cuts.tolist()):
         writer.write_records(_read_records(cold.slice(start, stop), dictionary))
+    records = _merge_records(selection, payload_lengths)
     structure, keys, vectors = _allocate_rows(len(selection), selection.dimensions)
-    heads = selection.gather_heads()
     rows = _RowData(
         selection.gather_keys(keys),
         selection.read_vectors(target=vectors),
@@ -153,11 +162,60 @@ def merge_segments(
         selection.gather_column("checksums"),
         selection.gather_column("source_hashes"),
         payload_lengths,
-        heads.lengths.astype(np.uint8),
-        heads.data,
         cold.gather_cold_digests(),
     )
-    return _finish_segment(rows, structure, selection.parts[0][0].rotation, writer)
+    return _finish_segment(rows, records, structure, selection.parts[0][0].rotation, writer)
+
+
+def _encode_heads(
+    heads: Bytes, head_lengths: Bytes, payload_lengths: NDArray[np.uint16]
+) -> RecordColumns:
+    publisher_ids = allocate_array(len(head_lengths), np.uint32)
+    templates = choose_templates(heads, head_lengths, publisher_ids)
+    target = _allocate_records(payload_lengths, publisher_ids, *templates)
+    return _trim_records(target, encode_records(heads, head_lengths, payload_lengths, target))
+
+
+def _merge_records(selection: RowSelection, payload_lengths: NDArray[np.uint16]) -> RecordColumns:
+    """It decodes one inline payload at a time: together they take more memory than the segment."""
+    parts, candidate_count = [], 0
+    for segment, rows, _ in selection.parts:
+        rows = find_template_rows(segment.columns, rows)
+        parts.append(Part(segment, rows, candidate_count + np.arange(len(rows))))
+        candidate_count += len(rows)
+    heads = RowSelection(selection.dimensions, parts).gather_heads()
+    candidate_ids = np.empty(candidate_count, np.uint32)
+    templates = choose_templates(heads.data, heads.lengths.astype(np.uint8), candidate_ids)
+    publisher_ids, byte_count = allocate_array(len(selection), np.uint32), 0
+    target = _allocate_records(payload_lengths, publisher_ids, *templates)
+    for (segment, rows, positions), candidates in zip(selection.parts, parts, strict=True):
+        new_ids = np.empty(len(segment.arrays.template_offsets), np.uint32)
+        new_ids[segment.arrays.publisher_ids[candidates.rows]] = candidate_ids[candidates.positions]
+        byte_count = transcode_records(
+            segment.columns, rows, positions, new_ids, target, byte_count
+        )
+    return _trim_records(target, byte_count)
+
+
+def _allocate_records(
+    payload_lengths: NDArray[np.uint16],
+    publisher_ids: NDArray[np.uint32],
+    template_offsets: NDArray[np.uint32],
+    templates: Bytes,
+) -> RecordColumns:
+    """Return the locations of the cold rows, and space for the longest possible records."""
+    locations = allocate_array(len(payload_lengths), np.uint32)
+    is_cold = payload_lengths > MAX_INLINE_BYTES
+    locations[is_cold] = np.arange(cold_count := np.count_nonzero(is_cold), dtype=np.uint32)
+    byte_count = (RECORD_HEADER_BYTES + MAX_INLINE_BYTES) * int(len(locations) - cold_count)
+    records = allocate_memory(byte_count, is_temporary=True)  # Unwritten pages cost nothing.
+    return RecordColumns(publisher_ids, template_offsets, templates, locations, records)
+
+
+def _trim_records(columns: RecordColumns, byte_count: int) -> RecordColumns:
+    records = allocate_array(byte_count, np.uint8)
+    records[:] = columns.records[:byte_count]
+    return columns._replace(records=records)
 
 
 def _read_records(rows: RowSelection, dictionary: Dictionary | None) -> Spans:
@@ -181,8 +239,8 @@ def _read_records(rows: RowSelection, dictionary: Dictionary | None) -> Spans:
 
 
 def _choose_stream_dictionary(
-    described: Iterator[tuple[_RowData, Spans]],
-) -> tuple[Dictionary | None, Iterator[tuple[_RowData, Spans]]]:
+    described: Iterator[tuple[_BatchData, Spans]],
+) -> tuple[Dictionary | None, Iterator[tuple[_BatchData, Spans]]]:
     """Read ahead until compression is due. Also return an iterator over all of `described`."""
     head, byte_count, dictionary = [], 0, None
     for part, payloads in described:
@@ -214,24 +272,16 @@ def _concatenate_arrays(arrays: Sequence[NDArray[Any]]) -> NDArray[Any]:
 
 
 def _finish_segment(
-    rows: _RowData, structure: Bytes, rotation: Rotation | None, writer: _RecordWriter
+    rows: _RowData,
+    records: RecordColumns,
+    structure: Bytes,
+    rotation: Rotation | None,
+    writer: _RecordWriter,
 ) -> Segment:
     row_count, dimensions = rows.vectors.shape
     build_structure(rows.vectors, structure, rotation)
     bloom_filter = allocate_array(-(-row_count // BLOOM_ROWS_PER_WORD), np.uint64)
     fill_bloom_filter(rows.keys, bloom_filter)
-    publisher_ids, locations = (allocate_array(row_count, np.uint32) for _ in range(2))
-    scratch = allocate_array(len(rows.heads) + RECORD_HEADER_BYTES * row_count, np.uint8)
-    template_offsets, templates, record_bytes = encode_records(
-        view_read_only(rows.heads),
-        rows.head_lengths,
-        rows.payload_lengths,
-        publisher_ids,
-        locations,
-        scratch,
-    )
-    records = allocate_array(record_bytes, np.uint8)
-    records[:] = scratch[:record_bytes]
     is_wide = are_vectors_cold(dimensions)
     arrays = HotArrays(
         rows.keys,
@@ -241,11 +291,7 @@ def _finish_segment(
         rows.source_hashes,
         _order_by_source(rows.source_hashes),
         rows.payload_lengths,
-        publisher_ids,
-        template_offsets,
-        templates,
-        locations,
-        records,
+        *records,
         compute_offsets(np.concatenate(writer.lengths)).astype(np.uint32),
         rows.cold_digests,
     )
@@ -271,13 +317,16 @@ def _order_by_source(source_hashes: NDArray[np.uint32]) -> NDArray[np.uint32]:
     return order
 
 
-def _describe_batch(batch: DescriptorBatch, bounds: tuple[float, float]) -> tuple[_RowData, Spans]:
+def _describe_batch(
+    batch: DescriptorBatch, bounds: tuple[float, float]
+) -> tuple[_BatchData, Spans]:
     """Return the rows of `batch`, and their cold payloads."""
     keys, vectors = batch.keys.view(np.uint64), batch.vectors
     payloads = np.frombuffer(batch.payloads, np.uint8)
-    *columns, starts, lengths = _describe_rows(keys, vectors, batch.offsets, payloads, bounds)
-    cold_payloads = Spans(payloads, starts, lengths)
-    return _RowData(keys, vectors, *columns, compute_digests(cold_payloads)), cold_payloads  # type: ignore[arg-type,call-arg]
+    columns = _describe_rows(keys, vectors, batch.offsets, payloads, bounds)
+    cold_payloads = Spans(payloads, *columns[6:])
+    digests = compute_digests(cold_payloads)
+    return (keys, vectors, *columns[:4], digests, *columns[4:6]), cold_payloads
 
 
 @compile_kernel(nogil=True)
@@ -297,7 +346,7 @@ def _describe_rows(
     Offsets,
     Offsets,
 ]:
-    """Return `_RowData` from `states` to `heads`, and the cold payloads' starts and lengths."""
+    """Return the columns from `states` to `payload_lengths`, the heads, and the cold spans."""
     row_count = len(keys)
     states, head_lengths = np.empty(row_count, np.uint8), np.empty(row_count, np.uint8)
     source_hashes, lengths = np.empty(row_count, np.uint32), np.empty(row_count, np.uint16)

@@ -15,7 +15,6 @@ from numpy.typing import NDArray
 from topicring.curve.interval import Interval
 from topicring.curve.jit import compile_kernel
 from topicring.curve.rotation import Rotation
-from topicring.index.building import merge_segments
 from topicring.index.columns import DELETED, OUTSIDE_BOUNDS, Rows
 from topicring.index.row_selection import RowSelection
 from topicring.index.segment import Segment
@@ -65,19 +64,6 @@ class TableCapture:
         files = [persist_segment(span.segment, store) for span in self.spans]
         pairs = zip(self.spans, files, strict=True)
         return Content([_encode_marks(span, file.ref) for span, file in pairs], files)
-
-    def cut(self, store: FileStore) -> "TableCapture":
-        """Return the same rows, with a new segment for each one that has mostly other rows."""
-        spans = []
-        for span in self.spans:
-            rows, source = span.list_live_rows(), span.segment
-            if 2 * len(rows) < len(source.states):
-                dictionaries = [source.dictionary] if source.dictionary else []
-                segment = merge_segments(RowSelection.from_rows(source, rows), store, dictionaries)
-                span = Span(segment, 0, span.states[span.states != DELETED])
-                persist_segment(segment, store)
-            spans.append(span)
-        return TableCapture(spans)
 
     def export_batches(self) -> Iterator[bytes]:
         """Yield the rows as encoded batches: the stream of release 0.5."""

@@ -7,6 +7,8 @@ template, the last two at the same distance from the end. Its *record* is four b
 the prefix, infix, back and suffix), the front and the back, so each is read on its own.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -20,6 +22,16 @@ RECORD_HEADER_BYTES = 4
 
 _COMMA = ord(",")  # A payload's first comma ends its publisher field.
 _INITIAL_SLOT_COUNT = 16
+
+
+class RecordColumns(NamedTuple):
+    """These fields of `HotArrays`."""
+
+    publisher_ids: NDArray[np.uint32]
+    template_offsets: NDArray[np.uint32]
+    templates: Bytes
+    locations: NDArray[np.uint32]
+    records: Bytes
 
 
 @compile_kernel(forceinline=True)
@@ -77,18 +89,10 @@ def has_publisher(columns: Columns, publisher_id: int, payload_prefix: bytes) ->
 
 
 @compile_kernel(nogil=True)
-def encode_records(
-    heads: Bytes,
-    head_lengths: Bytes,
-    payload_lengths: NDArray[np.uint16],
-    publisher_ids: NDArray[np.uint32],
-    locations: NDArray[np.uint32],
-    records: Bytes,
-) -> tuple[NDArray[np.uint32], Bytes, int]:
-    """Fill the last three arrays. Return the template offsets, the templates, and the record bytes.
-
-    `heads` holds the rows' heads consecutively.
-    """
+def choose_templates(
+    heads: Bytes, head_lengths: Bytes, publisher_ids: NDArray[np.uint32]
+) -> tuple[NDArray[np.uint32], Bytes]:
+    """Fill `publisher_ids` for the consecutive `heads`. Return the template offsets and data."""
     template_spans = _assign_publishers(heads, head_lengths, publisher_ids)
     template_offsets = np.zeros(len(template_spans) + 1, np.uint32)
     for index, (start, stop) in enumerate(template_spans):
@@ -96,18 +100,65 @@ def encode_records(
     templates = np.empty(template_offsets[-1], np.uint8)
     for index, (start, stop) in enumerate(template_spans):
         copy_bytes(heads, start, stop, templates, template_offsets[index])
-    start = offset = cold_count = 0
+    return template_offsets, templates
+
+
+@compile_kernel(nogil=True)
+def encode_records(
+    heads: Bytes, head_lengths: Bytes, payload_lengths: NDArray[np.uint16], target: RecordColumns
+) -> int:
+    """Write the records of the inline rows among `heads`, and return their size."""
+    publisher_ids, template_offsets, templates, locations, records = target
+    start = offset = 0
     for row in range(len(head_lengths)):
         stop = start + head_lengths[row]
-        if payload_lengths[row] > MAX_INLINE_BYTES:
-            locations[row] = cold_count
-            cold_count += 1
-        else:
-            locations[row] = offset
-            template_span = template_spans[publisher_ids[row]]
-            offset = _encode_record(heads, (start, stop), template_span, records, offset)
+        if payload_lengths[row] <= MAX_INLINE_BYTES:
+            locations[row], publisher_id = offset, publisher_ids[row]
+            span = _get_template_span(template_offsets, publisher_id)
+            offset = _encode_record(heads, (start, stop), templates, span, records, offset)
         start = stop
-    return template_offsets, templates, offset
+    return offset
+
+
+@compile_kernel(nogil=True)
+def find_template_rows(columns: Columns, rows: Rows) -> Rows:
+    """Return, for each publisher of `rows`, the first of them with the longest head."""
+    payload_lengths, publisher_ids = columns.payload_lengths, columns.publisher_ids
+    longest_rows = np.zeros(len(columns.template_offsets) - 1, np.int64)
+    scores = np.zeros(len(longest_rows), np.int64)
+    for row in rows:
+        length, publisher_id = to_int64(payload_lengths[row]), publisher_ids[row]
+        score = 1 if length > MAX_INLINE_BYTES else 1 + length
+        if score > scores[publisher_id]:
+            scores[publisher_id], longest_rows[publisher_id] = score, row
+    return longest_rows[scores > 0]
+
+
+@compile_kernel(nogil=True)
+def transcode_records(
+    source: Columns,
+    rows: Rows,
+    positions: Rows,
+    new_ids: NDArray[np.uint32],
+    target: RecordColumns,
+    offset: int,
+) -> int:
+    """Write each row's publisher id at its position, and its record from `offset`, if inline.
+
+    `new_ids` maps the publisher ids of `source` to those of `target`. Return the next offset.
+    """
+    publisher_ids, template_offsets, templates, locations, records = target
+    old = _get_record_columns(source)
+    payload_lengths, head = source.payload_lengths, np.empty(MAX_INLINE_BYTES, np.uint8)
+    for index, row in enumerate(rows):
+        position, length = positions[index], to_int64(payload_lengths[row])
+        publisher_ids[position] = publisher_id = new_ids[old.publisher_ids[row]]
+        if length <= MAX_INLINE_BYTES:
+            _decode_record(old, row, length, head, 0)
+            locations[position] = offset
+            span = _get_template_span(template_offsets, publisher_id)
+            offset = _encode_record(head, (0, length), templates, span, records, offset)
+    return offset
 
 
 @compile_kernel()
@@ -153,24 +204,29 @@ def _find_slot(
 
 @compile_kernel(forceinline=True)
 def _encode_record(
-    heads: Bytes, span: tuple[int, int], template_span: tuple[int, int], records: Bytes, offset: int
+    heads: Bytes,
+    span: tuple[int, int],
+    templates: Bytes,
+    template_span: tuple[int, int],
+    records: Bytes,
+    offset: int,
 ) -> int:
     """Write the record of the payload at `span`, and return the offset after it."""
     (start, stop), (template_start, template_stop) = span, template_span
     length = stop - start  # The template is at least as long.
     prefix = suffix = 0
     while prefix < length and (
-        heads[np.uint64(start + prefix)] == heads[np.uint64(template_start + prefix)]
+        heads[np.uint64(start + prefix)] == templates[np.uint64(template_start + prefix)]
     ):
         prefix += 1
     while suffix < length - prefix and (
-        heads[np.uint64(stop - 1 - suffix)] == heads[np.uint64(template_stop - 1 - suffix)]
+        heads[np.uint64(stop - 1 - suffix)] == templates[np.uint64(template_stop - 1 - suffix)]
     ):
         suffix += 1
     best = run = 0
     for distance in range(1, length - prefix - suffix + 1):
         byte = heads[np.uint64(stop - suffix - distance)]
-        run = (run + 1) * (byte == heads[np.uint64(template_stop - suffix - distance)])
+        run = (run + 1) * (byte == templates[np.uint64(template_stop - suffix - distance)])
         best = max(best, run << 8 | distance - run)
     infix, back = best >> 8, best & 0xFF
     for index, value in enumerate((prefix, infix, back, suffix)):
@@ -181,17 +237,28 @@ def _encode_record(
     return copy_bytes(heads, back_start, stop - suffix, records, offset)
 
 
-@compile_kernel()
-def copy_head(columns: Columns, row: int, target: Bytes, offset: int) -> int:
-    """Write the head of `row` at `offset`, and return the offset after it."""
-    templates, publisher_id = columns.templates, columns.publisher_ids[row]
-    template_start = to_int64(columns.template_offsets[publisher_id])
-    template_stop = to_int64(columns.template_offsets[publisher_id + 1])
-    length = to_int64(columns.payload_lengths[row])
-    if length > MAX_INLINE_BYTES:
-        stop = find_publisher_end(templates, template_start, template_stop)
-        return copy_bytes(templates, template_start, stop, target, offset)
-    records, header = columns.records, to_int64(columns.locations[row])
+@compile_kernel(forceinline=True)
+def _get_template_span(offsets: NDArray[np.uint32], publisher_id: np.uint32) -> tuple[int, int]:
+    return to_int64(offsets[publisher_id]), to_int64(offsets[publisher_id + 1])
+
+
+@compile_kernel(forceinline=True)
+def _get_record_columns(columns: Columns) -> RecordColumns:
+    return RecordColumns(
+        columns.publisher_ids,
+        columns.template_offsets,
+        columns.templates,
+        columns.locations,
+        columns.records,
+    )
+
+
+@compile_kernel(forceinline=True)
+def _decode_record(source: RecordColumns, row: int, length: int, target: Bytes, offset: int) -> int:
+    """Write the inline payload of `row` at `offset`, and return the offset after it."""
+    publisher_ids, template_offsets, templates, locations, records = source
+    template_start, template_stop = _get_template_span(template_offsets, publisher_ids[row])
+    header = to_int64(locations[row])
     prefix, infix = to_int64(records[header]), to_int64(records[header + 1])
     back, suffix = to_int64(records[header + 2]), to_int64(records[header + 3])
     front_start = header + RECORD_HEADER_BYTES
@@ -202,6 +269,17 @@ def copy_head(columns: Columns, row: int, target: Bytes, offset: int) -> int:
     offset = copy_bytes(templates, infix_stop - infix, infix_stop, target, offset)
     offset = copy_bytes(records, back_start, back_start + back, target, offset)
     return copy_bytes(templates, template_stop - suffix, template_stop, target, offset)
+
+
+@compile_kernel()
+def copy_head(columns: Columns, row: int, target: Bytes, offset: int) -> int:
+    """Write the head of `row` at `offset`, and return the offset after it."""
+    length = to_int64(columns.payload_lengths[row])
+    if length <= MAX_INLINE_BYTES:
+        return _decode_record(_get_record_columns(columns), row, length, target, offset)
+    templates = columns.templates
+    start, stop = _get_template_span(columns.template_offsets, columns.publisher_ids[row])
+    return copy_bytes(templates, start, find_publisher_end(templates, start, stop), target, offset)
 
 
 @compile_kernel(nogil=True)

@@ -62,7 +62,6 @@ class TableSizes(NamedTuple):
     encoded_bytes: int  # As batches.
     memory_bytes: int  # Once every segment has a file.
     stored_bytes: int  # Likewise.
-    unpersisted_bytes: int  # What `TableCapture.persist` would write now.
     # What the largest merge needs beyond the table's own.
     merge_memory_bytes: int
     merge_disk_bytes: int
@@ -142,19 +141,18 @@ class DescriptorTable:
     def estimate_sizes(self) -> TableSizes:
         buffer = self._buffer
         buffered_bytes = buffer.byte_count * len(buffer.live_rows) // max(buffer.row_count, 1)
-        encoded = memory = stored = unpersisted = buffered_bytes
+        encoded = memory = stored = buffered_bytes
         for segment in self._segments:
             file_bytes = segment.hot_bytes + segment.cold_bytes
             encoded += segment.scale_to_live_rows(segment.encoded_bytes)
             memory += segment.scale_to_live_rows(segment.hot_bytes)
             stored += segment.scale_to_live_rows(file_bytes)
-            unpersisted += file_bytes if segment.cold.file is None else 0
         max_rows, max_bytes = get_segment_limits(self._dimensions)
         row_count = self.row_count
         share = 1 / max(1, row_count / max_rows, encoded / max_bytes)
         scratch = row_count * (_MERGE_SCRATCH_BYTES + self.is_wide * 6 * self._dimensions)
         merge_sizes = int(share * (memory + scratch)), int(share * stored)
-        return TableSizes(encoded, memory, stored, unpersisted, *merge_sizes)
+        return TableSizes(encoded, memory, stored, *merge_sizes)
 
     def upsert(self, batch: DescriptorBatch) -> None:
         """Insert or replace the rows of `batch`, whose keys are strictly ascending."""
@@ -284,10 +282,6 @@ class DescriptorTable:
             if len(rows := rows[rows != ABSENT_ROW]):
                 sources.append((segment, np.unique(rows)))
         return RowSelection.merge(self._dimensions, sources, max_bytes=max_bytes)
-
-    def get_rows(self, keys: bytes) -> DescriptorBatch:
-        """Read the rows of `select_keys`. This blocks."""
-        return self.select_keys(keys).read_batch()
 
     def select_page(
         self,

@@ -128,7 +128,7 @@ class TableModel:
         capture, interval = self.capture[0], self.choose_interval()
         old_table = DescriptorTable.open(self.manifest, capture.persist(self.store))
         self.reference.rows.update((row[0], row) for row in self.capture[1] if row[0] in interval)
-        content = old_table.capture(interval).cut(self.store).persist(self.store)
+        content = old_table.capture(interval).persist(self.store)
         self.table.upsert_table(DescriptorTable.open(self.manifest, content))
 
     def evict_files(self):
@@ -189,7 +189,7 @@ class TableModel:
     def check_lookup(self):
         keys, rows = self.choose_written_rows().keys, self.reference.rows
         expected = [rows[key] for key in map(bytes, keys) if key in rows]
-        assert list_rows(self.table.get_rows(keys.tobytes())) == expected
+        assert list_rows(self.table.select_keys(keys.tobytes()).read_batch()) == expected
 
     def check_capture(self):
         """Read the previous capture, which the mutations since then must not have changed."""

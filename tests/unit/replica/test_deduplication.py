@@ -126,7 +126,7 @@ def test_reused_request_id_conflicts_only_in_the_rows_that_differ():
     outcomes = group.apply_command(build_registration(1, build_titled_rows("a", "other", "c")))
     assert list(outcomes) == [RowOutcome.APPLIED, RowOutcome.CONFLICT, RowOutcome.APPLIED]
     expected = build_titled_rows("a", "b", "c")
-    assert group.state.table.get_rows(expected.key_data) == expected
+    assert group.state.table.select_keys(expected.key_data).read_batch() == expected
     assert group.apply_command(build_registration(1, expected.slice(1, 2))) == bytes(1)
 
 
