@@ -6,6 +6,7 @@ after the load. The script also runs with release 0.5.0.
 
 import argparse
 import asyncio
+import itertools
 import json
 import random
 import time
@@ -88,6 +89,16 @@ def measure_memory(process):
     return memory.uss >> 20, (memory.uss + peak_bytes - memory.rss) >> 20
 
 
+def measure_group_peak(processes, duration):
+    """Return the highest mean of the private MiB of `processes` in the next `duration` seconds."""
+    shared_bytes = sum(each.rss - each.uss for each in (p.memory_full_info() for p in processes))
+    end_time, peak_bytes = time.monotonic() + duration, 0
+    while time.monotonic() < end_time:
+        peak_bytes = max(peak_bytes, sum(process.memory_info().rss for process in processes))
+        time.sleep(0.05)
+    return (peak_bytes - shared_bytes) // len(processes) >> 20
+
+
 def measure_load(cluster, bodies, options):
     roles = group_processes_by_role(cluster)
     follower = roles["voter"][0]
@@ -98,7 +109,7 @@ def measure_load(cluster, bodies, options):
     retry_count = uvloop.run(send_bodies(cluster, bodies, options.concurrency))
     duration, loaded = time.monotonic() - start_time, read_cpu_seconds(roles)
     loaded_mib = measure_memory(follower)
-    time.sleep(options.settle)
+    group_peak_mib = measure_group_peak(list(itertools.chain(*roles.values())), options.settle)
     end, idle_count = read_cpu_seconds(roles), (time.monotonic() - start_time) / IDLE_SECONDS
     costs = {
         role: 1e6 * (end[role] - cost - idle_count * (cost - idle_start[role])) / options.rows
@@ -111,7 +122,8 @@ def measure_load(cluster, bodies, options):
         f"{options.rows / duration:.0f} rows/s, {retry_count} retries; "
         f"{sum(costs.values()):.1f} us of CPU a row ({by_role}; after the load {settling_cost:.1f})"
         f"\nA voter wrote {written_bytes // options.rows} bytes a row. Private MiB (now, peak): "
-        f"empty {empty_mib}, loaded {loaded_mib}, settled {measure_memory(follower)}"
+        f"empty {empty_mib}, loaded {loaded_mib}, settled {measure_memory(follower)}; "
+        f"highest mean of all peers after the load {group_peak_mib}"
     )
 
 
@@ -123,7 +135,7 @@ def main():
     parser.add_argument("--profile", default="embedding")
     parser.add_argument("--batch-size", type=int, default=1000)
     parser.add_argument("--concurrency", type=int, default=6)
-    parser.add_argument("--settle", type=float, default=20, help="seconds after the load")
+    parser.add_argument("--settle", type=float, default=30, help="seconds after the load")
     options = parser.parse_args()
     bodies = list(encode_bodies(options))
     with LocalCluster(options.peers, bounds=(-1, 2), group_size=options.peers) as cluster:

@@ -127,7 +127,7 @@ def build_segment(
     structure, keys, vectors = _allocate_rows(row_count, dimensions)
     columns = list(zip(*parts, strict=True))
     parts.clear()
-    arrays = [np.concatenate(columns.pop(0), out=target) for target in (keys, vectors)]
+    arrays: list[Any] = [np.concatenate(columns.pop(0), out=each) for each in (keys, vectors)]
     arrays += map(_concatenate_arrays, columns)
     columns.clear()
     rows = _RowData(*arrays[:-2])

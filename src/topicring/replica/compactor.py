@@ -21,6 +21,9 @@ logger = logging.getLogger(__name__)
 # The rows that are written between two periodic checks choose the policy.
 MAX_IDLE_ROWS = 128
 MAX_STEADY_ROWS = 2_048  # Above it, fewer segments save the searches less than their merges cost.
+# The merge after a load may copy the whole table. Each member delays it by up to this many seconds
+# at random, so that the members of a group, and the peers of a host, need that memory in turn.
+MAX_BULK_EXTENSION = 16.0
 # Fewer written rows than this wait for the next periodic check.
 ROWS_PER_CHECK = 1024
 # A merge of this size takes under 1 ms, and less CPU than the handoff to a thread and back.
@@ -52,6 +55,7 @@ class Compactor:
         self._failure = ""  # The last one that was logged.
         self._written_count = 0  # Since the last periodic check.
         self._previous_written_count = MAX_STEADY_ROWS + 1  # A restart first applies its log.
+        self._bulk_end_time = -math.inf
         self._unchecked_count = 0
         self._replaced_bytes = 0
         self._is_compact = False  # No merge is due until the next command.
@@ -80,6 +84,9 @@ class Compactor:
 
     def check_idle_table(self) -> None:
         """Called every few seconds: merge more thoroughly as the writes slow down."""
+        if self._written_count > MAX_STEADY_ROWS:
+            extension = self._runtime.rng.uniform(0, MAX_BULK_EXTENSION)
+            self._bulk_end_time = self._runtime.get_time() + extension
         self._previous_written_count, self._written_count = self._written_count, 0
         if not self._is_compact and self._runtime.get_time() >= self._retry_time:
             self._has_failed = False
@@ -89,6 +96,8 @@ class Compactor:
             self._tasks.spawn(self._build_indexes(segments))
 
     def _choose_policy(self) -> MergePolicy:
+        if self._runtime.get_time() < self._bulk_end_time:
+            return BULK_POLICY
         row_count = max(self._written_count, self._previous_written_count)
         if row_count <= MAX_IDLE_ROWS:
             return IDLE_POLICY
