@@ -38,7 +38,7 @@ def answer_query(query, timeout, ticket, callback):
     callback(QueryAnswer(HITS, [], 6, 2, []))
 
 
-async def accept_batch(batch, request_id, timeout, is_abandoned):
+async def accept_batch(batch, *_):
     return [RowOutcome.APPLIED] * len(batch)
 
 

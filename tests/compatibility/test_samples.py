@@ -52,9 +52,9 @@ async def start_peer(sample):
     # Without a watermark it has rebooted, and a group this small then needs a confirmation. A
     # directory of 0.3.0, whose sample has that release's watermark, must start without one.
     is_rebooted = not (sample / "watermark").exists()
-    arguments = SystemRuntime(), network, disk, credentials.manifest, local, (), timing
-    peer = Peer(*arguments, trusts_disk=is_rebooted)
     verifier = credentials.create_token_verifier()
+    arguments = SystemRuntime(), network, disk, credentials.manifest, local, ()
+    peer = Peer(*arguments, verifier.verify_token, timing, trusts_disk=is_rebooted)
     RevocationEnforcer(verifier, peer.endpoint, peer.gossip)
     await peer.start()
     try:

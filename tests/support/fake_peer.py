@@ -95,18 +95,18 @@ class FakeCoordinator:
     async def query_many(self, queries, timeout, ticket):
         return [await self.query(query, timeout, ticket, True) for query in queries]
 
-    async def register(self, batch, request_id, timeout, is_abandoned, full_timeout):
+    async def register(self, batch, request_id, timeout, is_abandoned, full_timeout, token):
         self._record_call(timeout, request_id)
         return [
             self._take_row_error() or self._store_row(batch.slice(row, row + 1))
             for row in range(len(batch))
         ]
 
-    async def delete(self, keys, publisher, request_id, timeout, is_abandoned, full_timeout=None):
+    async def delete(self, keys, publisher, request_id, timeout, is_abandoned, *_):
         self._record_call(timeout, request_id)
         return [self._take_row_error() or self._delete_row(key, publisher) for key in keys]
 
-    async def delete_source(self, selector, request_id, timeout, is_abandoned):
+    async def delete_source(self, selector, request_id, timeout, is_abandoned, token):
         rows, _ = await self.list_descriptors(
             b"", len(self.rows), selector.publisher, selector.source, timeout
         )
@@ -114,7 +114,7 @@ class FakeCoordinator:
         results = await self.delete(keys, selector.publisher, request_id, timeout, is_abandoned)
         return dict(zip(keys, results, strict=True)), self.missing
 
-    async def cancel_request(self, keys, request_id, timeout):
+    async def cancel_request(self, keys, request_id, timeout, token):
         self._record_call(timeout)
         errors = [self._take_row_error() for _ in keys]
         self.cancelled += [(request_id, key.hex()) for key in keys]

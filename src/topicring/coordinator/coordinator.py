@@ -113,10 +113,11 @@ class Coordinator:
         timeout: float,
         is_abandoned: AbandonmentCheck = None,
         full_timeout: float | None = None,
+        token: str = "",
     ) -> list[RowResult]:
         """Return the result of each row, in request order. Of repeated keys, the last is stored."""
         return await register_rows(
-            self._context, batch, request_id, timeout, is_abandoned, full_timeout
+            self._context, batch, request_id, timeout, is_abandoned, full_timeout, token
         )
 
     async def delete(
@@ -127,6 +128,7 @@ class Coordinator:
         timeout: float,
         is_abandoned: AbandonmentCheck = None,
         full_timeout: float | None = None,
+        token: str = "",
     ) -> list[RowResult]:
         """Return the result of each key, in request order. `publisher` None may delete any."""
         return await delete_keys(
@@ -137,6 +139,7 @@ class Coordinator:
             timeout,
             is_abandoned,
             full_timeout=full_timeout,
+            token=token,
         )
 
     async def delete_source(
@@ -145,15 +148,18 @@ class Coordinator:
         request_id: bytes,
         timeout: float,
         is_abandoned: AbandonmentCheck = None,
+        token: str = "",
     ) -> tuple[dict[bytes, RowResult], list[Interval]]:
         """Return the result of each key that was found, and the intervals that may hold more."""
-        return await delete_source(self._context, selector, request_id, timeout, is_abandoned)
+        return await delete_source(
+            self._context, selector, request_id, timeout, is_abandoned, token
+        )
 
     async def cancel_request(
-        self, keys: Sequence[bytes], request_id: bytes, timeout: float
+        self, keys: Sequence[bytes], request_id: bytes, timeout: float, token: str = ""
     ) -> list[CancellationResult]:
         """Keep late copies of a write from changing `keys`. Return each key's result."""
-        return await cancel_request(self._context, keys, request_id, timeout)
+        return await cancel_request(self._context, keys, request_id, timeout, token)
 
     async def get_descriptor(self, key: bytes, timeout: float) -> DescriptorBatch:
         """Return the row with `key`, or an empty batch. UnavailableError if that is unknown."""

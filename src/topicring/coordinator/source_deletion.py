@@ -75,6 +75,7 @@ async def delete_source(
     request_id: bytes,
     timeout: float,
     is_abandoned: AbandonmentCheck,
+    token: str,
 ) -> tuple[dict[bytes, RowResult], list[Interval]]:
     """Return each listed key's result, and the intervals that failed. An error deletes nothing."""
     if timeout <= 0:
@@ -97,7 +98,7 @@ async def delete_source(
             guard_keys.append(kept_key)
     attempt_name = f"{GUARD_PREFIX}{context.runtime.rng.getrandbits(64):x}"
     guards = await delete_keys(
-        context, guard_keys, attempt_name, request_id, get_timeout(), is_abandoned
+        context, guard_keys, attempt_name, request_id, get_timeout(), is_abandoned, token=token
     )
     for guard in guards:
         if isinstance(guard, OutcomeUnknownError):
@@ -121,7 +122,7 @@ async def delete_source(
     marker_key = compute_marker_key(selector.publisher, selector.source)
     marker_keys = [] if missing else [marker_key]
     marker = delete_keys(
-        context, marker_keys, MARKER_PUBLISHER, request_id, get_timeout(), is_abandoned
+        context, marker_keys, MARKER_PUBLISHER, request_id, get_timeout(), is_abandoned, token=token
     )
     deletion = delete_keys(
         context,
@@ -132,6 +133,7 @@ async def delete_source(
         is_abandoned,
         read_positions=positions,
         is_ordered_by_issue_time=selector.is_ordered_by_issue_time,
+        token=token,
     )
     markers, results = await asyncio.gather(marker, deletion)
     # A range in which `request_id` has expired reports every source as marked at that time.

@@ -24,6 +24,7 @@ from topicring.model.batch import DescriptorBatch
 from topicring.model.clocks import MAX_CLOCK_OFFSET
 from topicring.model.errors import (
     ClockSkewError,
+    ForbiddenError,
     InsufficientStorageError,
     InvalidRequestError,
     OutcomeUnknownError,
@@ -31,6 +32,7 @@ from topicring.model.errors import (
     RequestExpiredError,
     TooLargeError,
     TopicringError,
+    UnauthenticatedError,
     UnavailableError,
 )
 from topicring.model.keys import sort_unique_keys, split_keys
@@ -42,6 +44,7 @@ from topicring.protocol.replica_messages import (
     MAX_DELETED_KEYS,
     MAX_WRITE_BYTES,
     NO_PUBLISHER,
+    AuthorizedWriteRequest,
     DeadlinePassed,
     Deletion,
     LogPosition,
@@ -50,7 +53,6 @@ from topicring.protocol.replica_messages import (
     WriteCondition,
     WriteKind,
     WriteReply,
-    WriteRequest,
     WriteResult,
     build_write_call,
 )
@@ -92,7 +94,14 @@ LEADER_TIMEOUT_FRACTION = 0.8
 BATCHING_PERIOD_PER_ROW = 50e-6
 BATCHING_PERIOD_PER_PEER = 250e-6
 
-_FINAL_REFUSALS = (RequestExpiredError, ClockSkewError, InsufficientStorageError, TooLargeError)
+_FINAL_REFUSALS = (
+    RequestExpiredError,
+    ClockSkewError,
+    InsufficientStorageError,
+    TooLargeError,
+    UnauthenticatedError,
+    ForbiddenError,
+)
 _NOTHING_WRITTEN = (NotSentError, UnavailableError, OverloadedError, *_FINAL_REFUSALS)
 _OUTCOMES = tuple(RowOutcome)
 _CONFLICT_MESSAGE = (
@@ -121,11 +130,18 @@ async def register_rows(
     timeout: float,
     is_abandoned: AbandonmentCheck = None,
     full_timeout: float | None = None,
+    token: str = "",
 ) -> list[RowResult]:
     if len(batch) == 1:  # With cold caches, each NumPy call would cost as much as its routing.
         registration = Registration(request_id, batch.encode())
         write = _RoutedWrite(
-            context, [batch.key_data], lambda _: registration, timeout, is_abandoned, full_timeout
+            context,
+            [batch.key_data],
+            lambda _: registration,
+            timeout,
+            is_abandoned,
+            full_timeout,
+            token,
         )
         await write.run_registration(batch, request_id, [0, 1])
         return [write.results[batch.key_data]]
@@ -136,7 +152,9 @@ async def register_rows(
         """Sorting all payloads at once would hold the event loop for up to 50 ms."""
         return Registration(request_id, batch.take(order[rows.start : rows.stop]).encode())
 
-    write = _RoutedWrite(context, ascending, encode_rows, timeout, is_abandoned, full_timeout)
+    write = _RoutedWrite(
+        context, ascending, encode_rows, timeout, is_abandoned, full_timeout, token
+    )
     write.mean_row_bytes = batch.byte_count // max(len(batch), 1)
     await write.run_registration(batch, request_id, batch.find_cuts(MAX_WRITE_BYTES, order))
     return [write.results[ascending[rank]] for rank in ranks.tolist()]
@@ -153,6 +171,7 @@ async def delete_keys(
     read_positions: Mapping[bytes, LogPosition] | None = None,
     is_ordered_by_issue_time: bool = False,
     full_timeout: float | None = None,
+    token: str = "",
 ) -> list[RowResult]:
     """A key of `read_positions` is deleted only if it is unchanged since that position."""
     ascending = sorted(set(keys))
@@ -161,7 +180,9 @@ async def delete_keys(
         key_data = b"".join(ascending[rows.start : rows.stop])
         return Deletion(request_id, key_data, publisher, cancels_registration)
 
-    write = _RoutedWrite(context, ascending, encode_rows, timeout, is_abandoned, full_timeout)
+    write = _RoutedWrite(
+        context, ascending, encode_rows, timeout, is_abandoned, full_timeout, token
+    )
     write.read_positions = read_positions
     write.is_ordered_by_issue_time = is_ordered_by_issue_time
     await write.run([*range(0, len(ascending), MAX_DELETED_KEYS), len(ascending)])
@@ -169,7 +190,11 @@ async def delete_keys(
 
 
 async def cancel_request(
-    context: CoordinatorContext, keys: Sequence[bytes], request_id: bytes, timeout: float
+    context: CoordinatorContext,
+    keys: Sequence[bytes],
+    request_id: bytes,
+    timeout: float,
+    token: str,
 ) -> list[CancellationResult]:
     """Without an error, no write with `request_id` can change the key any more."""
 
@@ -181,8 +206,10 @@ async def cancel_request(
         return next(failures, RowOutcome.CONFLICT) if errors else None
 
     deletions, registrations = await asyncio.gather(
-        delete_keys(context, keys, NO_PUBLISHER, request_id, timeout),
-        delete_keys(context, keys, NO_PUBLISHER, request_id, timeout, cancels_registration=True),
+        delete_keys(context, keys, NO_PUBLISHER, request_id, timeout, token=token),
+        delete_keys(
+            context, keys, NO_PUBLISHER, request_id, timeout, cancels_registration=True, token=token
+        ),
     )
     return list(map(merge_results, deletions, registrations))
 
@@ -198,8 +225,10 @@ class _RoutedWrite:
         timeout: float,
         is_abandoned: AbandonmentCheck,
         full_timeout: float | None,
+        token: str,
     ) -> None:
         self.context = context
+        self.token = token
         self.is_abandoned = is_abandoned
         self.keys = keys
         self.encode_rows = encode_rows
@@ -362,17 +391,18 @@ class _SpanWrite:
         if len(self._write.keys) < MIN_BULK_ROWS:
             timeout = min(timeout, self._attempt_timeout)
             start_timeout = min(start_timeout, SMALL_START_TIMEOUT)
-        request = WriteRequest(
-            self._write.encode_rows(self._rows),
+        message = self._write.encode_rows(self._rows)
+        authorized = AuthorizedWriteRequest(
+            message,
             LEADER_TIMEOUT_FRACTION * timeout,
             may_relay=True,
             batching_period=self._write.batching_period,
             start_deadline=leader_time + start_timeout,
+            condition=self._write.build_condition(message, self._rows, self._get_remaining_time()),
+            token=self._write.token,
+            entry_peer=self._context.endpoint.local.name,
         )
-        condition = self._write.build_condition(
-            request.write, self._rows, self._get_remaining_time()
-        )
-        method, request = build_write_call(request, condition)
+        method, request = build_write_call(authorized, peer)
         try:
             call = self._context.endpoint.call(
                 peer, method, request, timeout, request.hold_duration

@@ -51,8 +51,14 @@ class TimedWrite(msgspec.Struct, array_like=True, tag=60, gc=False, forbid_unkno
     last_issue_time_ms: int
 
 
+class AttributedWrite(TimedWrite, tag=100, gc=False):
+    """From protocol version 6 on."""
+
+    entry_peer: str  # Only for diagnosis: no member acts on it.
+
+
 _Control = SourceStep | TargetStep | Takeover | FloorCorrection | Eviction | StrictEviction
-Command = Registration | Deletion | _Control | TimedWrite
+Command = Registration | Deletion | _Control | TimedWrite | AttributedWrite
 # These change neither rows nor ownership, so only later writes need their commit.
 HistoryCommand = Eviction | StrictEviction | FloorCorrection
 

@@ -14,6 +14,7 @@ from topicring.model.clocks import ClockReading
 from topicring.model.filters import Filter
 from topicring.model.query import Query
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.method import Method
 
 RawHit = tuple[float, bytes, bytes]  # (distance, key, payload)
@@ -265,6 +266,13 @@ class ConditionalWriteRequest(WriteRequest, gc=False):
     condition: WriteCondition | None = None
 
 
+class AuthorizedWriteRequest(ConditionalWriteRequest, gc=False):
+    """The only write that a leader accepts once every group has protocol version 6."""
+
+    token: str = ""  # The client's. It enters no log.
+    entry_peer: str = ""  # The coordinator's name, since the sender may be a relay.
+
+
 class WriteReply(msgspec.Struct, array_like=True, tag=1, gc=False):
     outcomes: bytes  # One RowOutcome for each row, in key order.
     wall_time: float = math.inf  # As in DeadlinePassed.
@@ -299,9 +307,16 @@ SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(
 NARROW_SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(
     190, NarrowScanRequest, ScanReply | Redirect, may_forward=True
 )
-# UnavailableError, OverloadedError, RequestExpiredError, ClockSkewError, TooLargeError and
-# InsufficientStorageError mean that this attempt wrote nothing. After any other error from the
-# handler, the outcome is unknown.
+# UnavailableError, OverloadedError, RequestExpiredError, ClockSkewError, TooLargeError,
+# InsufficientStorageError, UnauthenticatedError and ForbiddenError mean that this attempt wrote
+# nothing. After any other error from the handler, the outcome is unknown.
+AUTHORIZED_WRITE: Method[WriteRequest, WriteResult] = Method(
+    250, AuthorizedWriteRequest, WriteResult, may_forward=True, ends_on_stall=True
+)
+AUTHORIZED_BULK_WRITE: Method[WriteRequest, WriteResult] = Method(
+    251, AuthorizedWriteRequest, WriteResult, is_bulk=True, ends_on_stall=True
+)
+# The writes of protocol version 5.
 WRITE: Method[WriteRequest, WriteResult] = Method(
     22, WriteRequest, WriteResult, may_forward=True, ends_on_stall=True
 )
@@ -334,12 +349,15 @@ def get_condition(request: WriteRequest) -> WriteCondition | None:
 
 
 def build_write_call(
-    request: WriteRequest, condition: WriteCondition | None, is_bulk: bool = False
+    request: WriteRequest, receiver: PeerInfo, is_bulk: bool = False
 ) -> tuple[Method[WriteRequest, WriteResult], WriteRequest]:
-    """Return the method that carries `request` with `condition`, and its argument."""
-    if condition is None:
-        return BULK_WRITE if is_bulk else WRITE, request
-    conditional = ConditionalWriteRequest(**msgspec.structs.asdict(request), condition=condition)
+    """Return the method that carries `request` to `receiver`, and its argument."""
+    if isinstance(request, AuthorizedWriteRequest) and receiver.version >= PROTOCOL_VERSION_6:
+        return AUTHORIZED_BULK_WRITE if is_bulk else AUTHORIZED_WRITE, request
+    fields = {name: getattr(request, name) for name in WriteRequest.__struct_fields__}
+    if (condition := get_condition(request)) is None:
+        return BULK_WRITE if is_bulk else WRITE, WriteRequest(**fields)
+    conditional = ConditionalWriteRequest(**fields, condition=condition)
     return CONDITIONAL_BULK_WRITE if is_bulk else CONDITIONAL_WRITE, conditional
 
 

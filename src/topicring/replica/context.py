@@ -7,6 +7,7 @@ from topicring.model.read_policy import ReadPolicy
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.router import LogRouter
 from topicring.replica.directory import Directory
+from topicring.replica.writes.authorization import WriteAuthorizer
 from topicring.runtime.environment import Runtime
 from topicring.storage.disk import Disk
 from topicring.transport.endpoint import Endpoint
@@ -32,4 +33,5 @@ class ReplicaContext:
     directory: Directory
     counters: Counters
     read_policy: ReadPolicy
+    authorizer: WriteAuthorizer
     trusts_disk: bool = False  # The operator states that the directory is never restored or cloned.

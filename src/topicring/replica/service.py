@@ -13,6 +13,8 @@ from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, MemberId, PeerInfo
 from topicring.protocol.method import Sender
 from topicring.protocol.replica_messages import (
+    AUTHORIZED_BULK_WRITE,
+    AUTHORIZED_WRITE,
     BULK_WRITE,
     CHECK_DELETIONS,
     CONDITIONAL_BULK_WRITE,
@@ -96,7 +98,8 @@ class ReplicaService:
         context.endpoint.register(SCAN, self._handle_scan)
         context.endpoint.register(NARROW_SCAN, self._handle_scan)
         context.endpoint.register(READ_CLOCK, lambda *_: self.read_clock())
-        for method in (WRITE, BULK_WRITE, CONDITIONAL_WRITE, CONDITIONAL_BULK_WRITE):
+        older_methods = WRITE, BULK_WRITE, CONDITIONAL_WRITE, CONDITIONAL_BULK_WRITE
+        for method in (AUTHORIZED_WRITE, AUTHORIZED_BULK_WRITE, *older_methods):
             context.endpoint.register(method, self._handle_write)
             context.endpoint.set_relay_check(method, self._check_writer_version)
         context.endpoint.register(GET_LANDMARKS, self._handle_landmarks)

@@ -28,6 +28,7 @@ from topicring.recovery.service import RecoveryService
 from topicring.replica.context import Counters, ReplicaContext
 from topicring.replica.handoff.service import HandoffService
 from topicring.replica.service import ReplicaService
+from topicring.replica.writes.authorization import WriteAuthorizer
 from topicring.routing.links import LinkMaintainer
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
@@ -37,6 +38,7 @@ from topicring.storage.disk import Disk
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.hello import describe_revocation
 from topicring.transport.network import Network, Traffic
+from topicring.trust.tokens import Claims
 
 
 class Peer:
@@ -48,6 +50,7 @@ class Peer:
         manifest: Manifest,
         local: PeerInfo,
         seeds: Sequence[str],
+        verify_token: Callable[[str, float], Claims],
         timing: Timing | None = None,
         read_policy: ReadPolicy = DEFAULT_READ_POLICY,
         trusts_disk: bool = False,
@@ -70,6 +73,7 @@ class Peer:
             directory=self.gossip,
             counters=Counters(),
             read_policy=read_policy,
+            authorizer=WriteAuthorizer(verify_token, self.gossip.range_map, runtime.get_time),
             trusts_disk=trusts_disk,
         )
         replicas = ReplicaService(self._context)

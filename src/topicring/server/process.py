@@ -185,10 +185,10 @@ class _PeerProcess:
         self._announcement.close()  # The peer's own listener continues it.
         contexts = self._peer_contexts
         network = self._create_network()
-        peer = self._create_peer(runtime, network, disk)
+        verifier = contexts.credentials.create_token_verifier()
+        peer = self._create_peer(runtime, network, disk, verifier)
         peer.certificate_expiries = self._certificate_expiries
         peer.process_warnings["logging"] = self._standard_error.describe_losses
-        verifier = contexts.credentials.create_token_verifier()
         renewals = RenewalService(contexts, verifier, network, peer.endpoint, peer.gossip)
         peer.process_warnings["retired_key"] = renewals.get_retired_key_warning
         RevocationEnforcer(verifier, peer.endpoint, peer.gossip)
@@ -255,7 +255,9 @@ class _PeerProcess:
             settings.avoids_voting,
         )
 
-    def _create_peer(self, runtime: SystemRuntime, network: TlsNetwork, disk: SystemDisk) -> Peer:
+    def _create_peer(
+        self, runtime: SystemRuntime, network: TlsNetwork, disk: SystemDisk, verifier: TokenVerifier
+    ) -> Peer:
         settings, manifest = self._settings, self._credentials.manifest
         runtime.start_threads()
         peer = Peer(
@@ -265,6 +267,7 @@ class _PeerProcess:
             manifest,
             self._build_peer_info(),
             settings.seeds,
+            verifier.verify_token,
             read_policy=settings.read_policy,
             trusts_disk=settings.trusts_disk,
         )

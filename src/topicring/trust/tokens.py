@@ -18,7 +18,7 @@ from topicring.trust.roots import Root, RootHistory
 from topicring.trust.signing import sign_document
 
 MAX_TOKEN_LENGTH = 4096
-_CACHED_TOKEN_COUNT = 1024
+_CACHED_TOKEN_COUNT = 8192  # A leader gets the tokens of all publishers.
 
 MAX_LIMIT = (1 << 63) - 1  # Peers send limits to each other as 64-bit integers.
 _Limit = Annotated[int, msgspec.Meta(ge=0, le=MAX_LIMIT)]

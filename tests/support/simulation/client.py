@@ -77,7 +77,8 @@ class CheckedClient:
                 deletion.add_key(self.history, key, self.origins[key])
 
         def send(coordinator, timeout):
-            return coordinator.register(batch, add_request_scope(request_id, publisher), timeout)
+            scoped_id = add_request_scope(request_id, publisher)
+            return coordinator.register(batch, scoped_id, timeout, token=publisher)
 
         return WriteRequest(request_id, writes, send, self._exchange.scheduler.now)
 
@@ -92,7 +93,7 @@ class CheckedClient:
 
         def send(coordinator, timeout):
             scoped_id = add_request_scope(request_id, publisher)
-            return coordinator.delete(keys, publisher, scoped_id, timeout)
+            return coordinator.delete(keys, publisher, scoped_id, timeout, token=publisher or "")
 
         return WriteRequest(request_id, writes, send, self._exchange.scheduler.now)
 
@@ -135,7 +136,9 @@ class CheckedClient:
             label,
             tick,
             node,
-            lambda target: target.delete_source(request.selector, request_id, timeout),
+            lambda target: target.delete_source(
+                request.selector, request_id, timeout, token=request.selector.publisher
+            ),
             body_bytes=_BODY_BYTES_PER_ROW,
             refusals=refusals,
         )
@@ -169,7 +172,9 @@ class CheckedClient:
             f"cancellation {request.id[-4:].hex()}",
             self.history.take_tick(),
             None,
-            lambda target: target.cancel_request([write.key], request_id, WRITE_TIMEOUT),
+            lambda target: target.cancel_request(
+                [write.key], request_id, WRITE_TIMEOUT, publisher or ""
+            ),
             body_bytes=_BODY_BYTES_PER_ROW,
         )
         if reply == [None]:
@@ -196,12 +201,12 @@ class CheckedClient:
 
     async def delete_as_other_publisher(self, key):
         """Send a deletion that must have no effect; the history therefore omits it."""
-        request_id = self._generate_request_id()
+        scoped_id = add_request_scope(self._generate_request_id(), "other")
         reply = await self._call_coordinator(
             "forbidden deletion",
             self.history.take_tick(),
             None,
-            lambda target: target.delete([key], "other", request_id, WRITE_TIMEOUT),
+            lambda target: target.delete([key], "other", scoped_id, WRITE_TIMEOUT, token="other"),
             body_bytes=_BODY_BYTES_PER_ROW,
         )
         if reply == [RowOutcome.APPLIED]:

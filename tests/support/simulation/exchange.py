@@ -17,6 +17,7 @@ from tests.support.simulation.node import Node
 from tests.support.simulation.runtime import SimulatedRuntime
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.membership.founding import bootstrap_ring
+from topicring.model.errors import UnauthenticatedError
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import MAX_CLOCK_DRIFT, VOTER_COUNT, Member, PeerInfo, generate_id
 from topicring.raft.driver.startup import create_founder
@@ -24,6 +25,7 @@ from topicring.replica.state.range_state import RangeState
 from topicring.replica.state.snapshot import RangeCapture
 from topicring.storage.disk import Identity
 from topicring.transport.endpoint import Endpoint
+from topicring.trust.tokens import Claims
 
 logger = logging.getLogger(__name__)
 
@@ -59,11 +61,18 @@ class Exchange:
         self.founder_images = {}  # The oldest backups.
         self.has_seeds = True  # Whether the nodes that start from now on get `--join` addresses.
         self.older_names = set()  # Of the nodes that are created with the previous version.
+        self.revoked_tokens = set()
         self._clones = []
         self._newest_host = None
         self._node_indices = itertools.count()
         self._rng = scheduler.create_rng("exchange")
         self.monitor.handoff_listeners.append(lambda _: self.counters.update(["handoff_steps"]))
+
+    def verify_token(self, token, wall_time):
+        """A token is its publisher's name, and empty for an administrator."""
+        if token in self.revoked_tokens:
+            raise UnauthenticatedError(f"the token of {token!r} is revoked")
+        return Claims(token, "id", 0, is_administrator=not token)
 
     async def bootstrap_ring(self, founder_count):
         """Start `founder_count` peers, found the ring on them, and wait until they are ready."""

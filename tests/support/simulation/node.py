@@ -178,6 +178,7 @@ class Node:
             self._exchange.manifest,
             self.info,
             self.seeds,
+            self._exchange.verify_token,
             read_policy=self.read_policy,
             trusts_disk=self.trusts_disk,
         )

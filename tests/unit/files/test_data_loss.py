@@ -218,7 +218,7 @@ def test_sync_cancels_unknown_writes_before_it_exits(run_command, server, monkey
         unknown_request_ids.add(request_id)
         return [OutcomeUnknownError("timeout")] * len(batch)
 
-    async def cancel_writes(keys, request_id, timeout):
+    async def cancel_writes(keys, request_id, *_):
         if not can_cancel:
             raise UnavailableError("no leader")
         cancelled_request_ids.add(request_id)

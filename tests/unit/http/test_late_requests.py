@@ -32,7 +32,7 @@ def test_coordinator_learns_of_a_passed_deadline_and_a_closed_connection(
         may_resume.wait(60)
         return []
 
-    async def report_write(batch, request_id, timeout, is_abandoned, full_timeout):
+    async def report_write(batch, request_id, timeout, is_abandoned, full_timeout, token):
         reports.append((timeout < 0, is_abandoned(), full_timeout))
         is_reported.set()
         return [0]

@@ -81,7 +81,7 @@ def test_close_notify_abandons_a_write_but_gets_its_response(
     incoming, outgoing, reports = ssl.MemoryBIO(), ssl.MemoryBIO(), []
     client, body = context.wrap_bio(incoming, outgoing, server_hostname="localhost"), ITEM % "s"
 
-    async def report_write(batch, request_id, timeout, is_abandoned, full_timeout):
+    async def report_write(batch, request_id, timeout, is_abandoned, full_timeout, token):
         reports.append(is_abandoned())
         return [0]
 

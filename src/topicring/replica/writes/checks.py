@@ -21,8 +21,9 @@ from topicring.model.errors import (
 from topicring.model.keys import Indices, decode_keys
 from topicring.model.request_id import REQUEST_ID_BYTES, get_issue_time, get_issue_time_ms
 from topicring.model.versions import PROTOCOL_VERSION_6
-from topicring.protocol.commands import TimedWrite, Write
+from topicring.protocol.commands import AttributedWrite, TimedWrite, Write
 from topicring.protocol.replica_messages import (
+    AuthorizedWriteRequest,
     Deletion,
     Registration,
     RowOutcome,
@@ -74,7 +75,7 @@ def check_write(replica: Replica, request: WriteRequest, write: Write) -> Checke
         replica.machine, replica.identity.group_id, write, get_condition(request), now_ms
     )
     if is_superseded is None:
-        return CheckedWrite(_build_command(replica, request.write), write.row_count)
+        return CheckedWrite(_build_command(replica, request, request.write), write.row_count)
     if not len(kept_rows := np.flatnonzero(~is_superseded)):
         return CheckedWrite(None, write.row_count, kept_rows)
     message, kept = request.write, write.take(kept_rows)
@@ -82,7 +83,7 @@ def check_write(replica: Replica, request: WriteRequest, write: Write) -> Checke
         message = msgspec.structs.replace(message, keys=kept.keys)
     else:
         message = Registration(message.request_id, kept.rows.encode())
-    return CheckedWrite(_build_command(replica, message), write.row_count, kept_rows)
+    return CheckedWrite(_build_command(replica, request, message), write.row_count, kept_rows)
 
 
 def compute_max_issue_time_ms(replica: Replica) -> float:
@@ -160,8 +161,14 @@ def _check_capacity(replica: Replica, write: Write) -> None:
         )
 
 
-def _build_command(replica: Replica, write: Registration | Deletion) -> TimedWrite:
+def _build_command(
+    replica: Replica, request: WriteRequest, write: Registration | Deletion
+) -> TimedWrite:
     # The key's time can only delay evictions, which protects the records from fast voters' clocks.
     key_time_ms = get_issue_time_ms(write.request_id) - RETENTION_MS
     time_ms = min(key_time_ms, compute_eviction_time_ms(replica))
-    return TimedWrite(write, time_ms - time_ms % 1000)  # Members evict a second's records together.
+    time_ms -= time_ms % 1000  # Members evict a second's records together.
+    is_upgraded = replica.log.configuration.version >= PROTOCOL_VERSION_6
+    if is_upgraded and isinstance(request, AuthorizedWriteRequest):
+        return AttributedWrite(write, time_ms, request.entry_peer)
+    return TimedWrite(write, time_ms)

@@ -115,6 +115,9 @@ async def _append_in_turn(
         wall_time, timeout = _get_wall_time(context, replica), ticket.deadline - get_time()
         if ticket.release_time is None or timeout <= 0 or wall_time > request.start_deadline:
             return DeadlinePassed(wall_time)  # The client may have sent a later write by now.
+        context.authorizer.check_request(
+            request, write, replica.state, replica.log.get_voter_time()
+        )
         checked = check_write(replica, request, write)
         if checked.command is None:
             return checked.merge_outcomes(b"")

@@ -2,6 +2,8 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from topicring.model.errors import (
     OutcomeUnknownError,
 )
@@ -13,7 +15,6 @@ from topicring.protocol.replica_messages import (
     WriteRequest,
     WriteResult,
     build_write_call,
-    get_condition,
 )
 from topicring.replica.replica import Replica
 from topicring.transport.endpoint import Endpoint
@@ -32,8 +33,8 @@ async def relay_write(
     write, log = request.write, replica.log
     is_bulk = len(write.rows if isinstance(write, Registration) else write.keys) > MAX_INLINE_BYTES
     timeout = RELAYED_TIMEOUT_FRACTION * request.timeout
-    relayed = WriteRequest(write, timeout, False, request.batching_period, request.start_deadline)
-    method, relayed = build_write_call(relayed, get_condition(request), is_bulk)
+    relayed = replace(request, timeout=timeout, may_relay=False)
+    method, relayed = build_write_call(relayed, leader.peer, is_bulk)
     call = endpoint.call(leader.peer, method, relayed, request.timeout, request.hold_duration)
     if not (await asyncio.wait([call], timeout=request.hold_duration + LEADER_CHECK_DELAY))[0]:
         # This member hears of an election long before the coordinator does.

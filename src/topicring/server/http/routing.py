@@ -36,6 +36,7 @@ class RoutedRequest(msgspec.Struct, gc=False):
     deadline: float = 0.0  # `timeout` after the body's arrival.
     body: Body = b""  # Dropped before the response is sent.
     body_bytes: int = 0
+    token: str = ""
     claims: Claims | None = None
     request_id: bytes = b""  # Empty for a read.
     client: str = ""  # For its fair share: a token id or an address.

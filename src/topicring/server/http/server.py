@@ -303,8 +303,8 @@ class HttpServer:
             )
 
     def _verify_token(self, call: RoutedRequest) -> None:
-        token = get_bearer_token(call.connection, call.request, self._is_encrypted)
-        call.claims = self._verifier.verify_token(token, self._runtime.get_wall_time())
+        call.token = get_bearer_token(call.connection, call.request, self._is_encrypted)
+        call.claims = self._verifier.verify_token(call.token, self._runtime.get_wall_time())
 
     def _authenticate_write(self, call: RoutedRequest) -> None:
         request, wall_time = call.request, self._runtime.get_wall_time()

@@ -200,7 +200,7 @@ class WriteHandlers:
             is_ordered_by_issue_time=b"idempotency-key" in call.request.headers,
         )
         outcomes, missing = await self._coordinator.delete_source(
-            selector, _build_scoped_id(call), call.get_timeout(), call.is_abandoned
+            selector, _build_scoped_id(call), call.get_timeout(), call.is_abandoned, call.token
         )
         batch = await self._report_outcomes(b"".join(outcomes), [*outcomes.values()], True)
         is_partial = bool(missing) or batch.status == 207
@@ -233,7 +233,9 @@ class WriteHandlers:
         outcomes = []
         if keys:
             timeout = call.get_timeout()
-            outcomes = await self._coordinator.cancel_request(keys, _build_scoped_id(call), timeout)
+            outcomes = await self._coordinator.cancel_request(
+                keys, _build_scoped_id(call), timeout, call.token
+            )
         return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=False)
 
     async def _register_rows(self, call: RoutedRequest, batch: DescriptorBatch) -> list[RowResult]:
@@ -243,7 +245,12 @@ class WriteHandlers:
             charge = Charge(claims.publisher, len(batch), claims.quota, claims.write_rate)
             refund_rows = await self._coordinator.charge_rows(charge, call.get_timeout())
         results = await self._coordinator.register(
-            batch, _build_scoped_id(call), call.get_timeout(), call.is_abandoned, call.full_timeout
+            batch,
+            _build_scoped_id(call),
+            call.get_timeout(),
+            call.is_abandoned,
+            call.full_timeout,
+            call.token,
         )
         errors = (result for result in results if isinstance(result, TopicringError))
         if refund_rows and (count := sum(not isinstance(e, OutcomeUnknownError) for e in errors)):
@@ -298,6 +305,7 @@ class WriteHandlers:
             call.get_timeout(),
             call.is_abandoned,
             call.full_timeout,
+            call.token,
         )
         if RowOutcome.FORBIDDEN not in outcomes:
             return outcomes
