@@ -18,6 +18,7 @@ from topicring.balancing.alignment import (
     find_split_boundary,
     plan_alignment,
 )
+from topicring.balancing.credentials import has_other_credentials
 from topicring.balancing.history import STALL_TIMEOUT, RingHistory
 from topicring.balancing.members import (
     PREFERENCE_PROBABILITY,
@@ -28,7 +29,7 @@ from topicring.balancing.members import (
     plan_donations,
 )
 from topicring.balancing.partners import PartnerFailures
-from topicring.balancing.placement import find_spreading_replacement
+from topicring.balancing.placement import REMOVE_AFTER, find_spreading_replacement
 from topicring.balancing.ranges import (
     RangeLimits,
     RangePlan,
@@ -307,7 +308,7 @@ class Balancer:
         yield from _propose_release_merge(view, index, donations)
         for (donor, recipient), count in moves.items():
             if donor == index and self._can_donate_to(view.records[recipient], now):
-                is_repair = view.live_counts[recipient] < VOTER_COUNT
+                is_repair = view.voter_slot_counts[recipient] < VOTER_COUNT
                 delay = DONATION_DELAY if view.has_data and not is_repair else REPAIR_DELAY
                 voter_count = voter_donations[donor, recipient]
                 record = view.records[recipient]
@@ -379,9 +380,16 @@ def _propose_repair_merge(
         and not view.is_leaderless[neighbour]
         and can_adopt_keys(records[index].members, records[neighbour].members)
     }
-    if view.live_counts[index] + donated_count < VOTER_COUNT and ranks:
-        target = records[min(ranks, key=ranks.__getitem__)]
-        yield Merge(target), MERGE_DELAY if leaving_count else REPAIR_MERGE_DELAY
+    if view.voter_slot_counts[index] + donated_count >= VOTER_COUNT or not ranks:
+        return
+    merge = Merge(records[min(ranks, key=ranks.__getitem__)])
+    if leaving_count:
+        yield merge, MERGE_DELAY
+    elif 2 * view.max_group_count >= view.range_count:
+        yield merge, REPAIR_MERGE_DELAY
+    elif has_other_credentials(view, index):
+        # Without one host's workers, most ranges would merge. That must outwait its reboot.
+        yield merge, REMOVE_AFTER
 
 
 def _propose_release_merge(
@@ -413,7 +421,7 @@ def _propose_merge(view: RingView, plan: RangePlan, index: int) -> tuple[Merge, 
     target = view.records[plan.merge_targets[index]]
     is_urgent = is_oversized(view, max(view.sizes), URGENT_MERGE_RATIO)
     delay = URGENT_MERGE_DELAY if is_urgent else MERGE_DELAY
-    if index not in plan.relocating or view.live_counts[index] < VOTER_COUNT:
+    if index not in plan.relocating or view.voter_slot_counts[index] < VOTER_COUNT:
         return Merge(target), delay
     if any(is_write_hot(view, awaiting) for awaiting in plan.awaited_counts):
         delay = WRITE_SPLIT_DELAY
@@ -430,7 +438,7 @@ def _propose_split(view: RingView, index: int, piece_count: int, is_growing: boo
     members = get_live_members(record)
     learner_count = sum(not member.is_voter for member in members)
     spare_count = min(learner_count, len(members) - VOTER_COUNT)
-    if spare_count < VOTER_COUNT or view.eligible_voter_counts[index] < 2 * VOTER_COUNT:
+    if spare_count < VOTER_COUNT or not view.can_split(index):
         return
     share = piece_count // 2 / piece_count
     cut = build_split_cut(piece_count, "rows")

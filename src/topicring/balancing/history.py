@@ -110,6 +110,7 @@ class RingHistory:
         min_count = min(
             compute_range_count(view.manifest, max(sample.live_count for sample in recent)),
             max(1, max(sample.eligible_voter_count for sample in recent) // VOTER_COUNT),
+            max(1, view.max_group_count),
         )
         peak_count = max(sample.member_count for sample in samples)
         max_count = compute_range_count(view.manifest, int(SHRINK_MARGIN * peak_count))
@@ -162,8 +163,9 @@ class RingHistory:
             key = record.group_id, record.generation, record.configuration_index
             seconds = previous.get(key, -elapsed) + elapsed
             # Without members or a donor, a failure to split is not this group's.
-            can_split = index in recipients or view.eligible_voter_counts[index] >= 2 * VOTER_COUNT
-            is_assigned = (plan.piece_counts[index] > 1 and can_split) or index in actors
+            is_assigned = index in actors or (
+                plan.piece_counts[index] > 1 and (index in recipients or view.can_split(index))
+            )
             is_stalled = previous.get(key, 0.0) > STALL_TIMEOUT
             if is_stalled:
                 if seconds < STALL_TIMEOUT + STALL_DURATION:

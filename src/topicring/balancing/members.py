@@ -7,6 +7,7 @@ import random
 from collections import Counter
 from collections.abc import Container, Sequence
 
+from topicring.balancing.credentials import plan_credential_donations
 from topicring.balancing.placement import exclude_member
 from topicring.balancing.ranges import MAX_PIECE_COUNT, RangePlan
 from topicring.balancing.spread import Spread
@@ -115,6 +116,7 @@ def plan_donations(
     donations: Counter[tuple[int, int]] = Counter()
     counts = list(view.eligible_voter_counts if for_voting else view.live_counts)
     donors = [i for i, record in enumerate(view.records) if record.group_id not in stalled_ids]
+    deficient_indices: set[int] = set()
 
     def fill_quotas(
         required: Sequence[int], floors: Sequence[int], move_limit: int | None = None
@@ -126,6 +128,7 @@ def plan_donations(
             (count / quota, index)
             for index, quota in enumerate(required)
             if not view.is_leaderless[index]  # It could admit no learner.
+            and index not in deficient_indices
             for count in range(counts[index], VOTER_COUNT if index in plan.merge_targets else quota)
         )
         for _, recipient in deficits[:move_limit]:
@@ -144,8 +147,17 @@ def plan_donations(
             if counts[donor] > floors[donor]:
                 heapq.heappush(heap, (priority + 1, donor))
 
-    fill_quotas(quotas.for_repair, floors=quotas.for_repair)
-    fill_quotas(quotas.for_split, floors=quotas.for_split)
+    if view.has_workers:
+        donations, deficient_indices = plan_credential_donations(view, plan, donors, for_voting)
+        for (donor, recipient), count in donations.items():
+            counts[donor] -= count
+            counts[recipient] += count
+        # A move for another reason could take a needed credential, or be mistaken for one.
+        deficient_indices.update(recipient for _, recipient in donations)
+        donors = [index for index in donors if index not in deficient_indices]
+    else:
+        fill_quotas(quotas.for_repair, floors=quotas.for_repair)
+        fill_quotas(quotas.for_split, floors=quotas.for_split)
     if for_voting:
         return donations
     # The return of an unreachable member would undo a move that only makes up for its absence.
@@ -208,17 +220,19 @@ def choose_range(
     avoided_ids: Container[GroupId],
 ) -> int:
     """Return the index of the range that `peer` should join, at random so that joiners disperse."""
-    if unwritable := _find_unwritable_ranges(view, avoided_ids):
+    spreads = [Spread(get_live_members(record)) for record in view.records]
+    sibling_counts = [spread.count_siblings(peer) for spread in spreads]
+    if unwritable := [i for i in _find_unwritable_ranges(view, avoided_ids) if not sibling_counts[i]]:
         return rng.choice(unwritable)  # Elsewhere the peer may become a voter, which never moves.
     indices = [
         index
         for index, record in enumerate(view.records)
         if index not in plan.merge_targets and record.group_id not in avoided_ids
     ]
-    weights = _compute_join_weights(
-        view, MemberQuotas(view, plan), indices or range(len(view.records)), rng
-    )
-    spreads = [Spread(get_live_members(record)) for record in view.records]
+    indices = indices or list(range(len(view.records)))
+    min_sibling_count = min(sibling_counts[index] for index in indices)
+    indices = [index for index in indices if sibling_counts[index] == min_sibling_count]
+    weights = _compute_join_weights(view, MemberQuotas(view, plan), indices, rng)
     mean_count = sum(spread.count_colocated(peer)[0] for spread in spreads) / sum(plan.piece_counts)
     for index in weights:
         region_count, host_count = spreads[index].count_colocated(peer)
@@ -232,7 +246,7 @@ def _find_unwritable_ranges(view: RingView, avoided_ids: Container[GroupId]) -> 
     """Return the ranges with a majority that lack the fewest members for a write, if any do."""
     counts = {
         index: count
-        for index, (record, count) in enumerate(zip(view.records, view.live_counts, strict=True))
+        for index, (record, count) in enumerate(zip(view.records, view.voter_slot_counts, strict=True))
         if sum(member.is_voter for member in record.members) / 2 < count < COPY_COUNT
         and not (view.is_leaderless[index] or record.group_id in avoided_ids)
     }
@@ -246,10 +260,10 @@ def _compute_join_weights(
     counts = view.live_counts
     weights = {index: 2.0 ** min(3, quotas.even[index] - counts[index]) for index in indices}
     # A merge releases a whole group at once, of which only the missing number should respond.
-    for required, joiner_count in (
-        (quotas.for_repair, 1),
-        (quotas.for_pieces, view.group_size),
-        (quotas.for_load, view.group_size),
+    for required, counts, joiner_count in (
+        (quotas.for_repair, view.voter_slot_counts, 1),
+        (quotas.for_pieces, view.live_counts, view.group_size),
+        (quotas.for_load, view.live_counts, view.group_size),
     ):
         deficits = {i: float(required[i] - counts[i]) for i in weights if counts[i] < required[i]}
         probability = min(PREFERENCE_PROBABILITY, sum(deficits.values()) / joiner_count)

@@ -4,7 +4,7 @@ import dataclasses
 import itertools
 import operator
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -14,6 +14,7 @@ from topicring.balancing.spread import (
     DOMAIN_KINDS,
     Spread,
     count_missing_voters,
+    count_voter_slots,
     find_region_aliases,
 )
 from topicring.model.impairment import Impairment
@@ -118,7 +119,8 @@ def plan_members(
     """Return the next configuration, or None if the current one is right.
 
     It adds, replaces or removes one voter at most, and never the leader. No step lowers the number
-    of failures that the group can take, except a leave if `can_shrink`.
+    of failures that the group can take, except a leave if `can_shrink`. No credential gets a second
+    voter.
     """
     obsolete_ids = _find_superseded_ids(states) | {
         state.member.id for state in states if state.is_leaving or state.is_expired
@@ -168,14 +170,23 @@ def find_spreading_replacement(
     voters = [member for member in members if member.is_voter]
     learners = [member for member in members if not (member.is_voter or member.peer.avoids_voting)]
     aliases = find_region_aliases([*voters, *learners])
+    worker_counts = Counter(peer.credential_name for peer in {member.peer for member in members})
     gains = {}
     for voter in voters:
-        if learners and voter.id != leader_id:
-            others = exclude_member(voters, voter)
-            learner, spread = _choose_addition(others, learners, aliases), Spread(others, aliases)
-            before, after = map(spread.compute_concentration, (voter.peer, learner.peer))
-            if after < before:
-                gains[Replacement(voter, learner)] = tuple(map(operator.sub, before, after))
+        others = exclude_member(voters, voter)
+        if voter.id == leader_id or not (candidates := _list_possible_voters(learners, others)):
+            continue
+        spread = Spread(others, aliases)
+        # Only learners move, and another group can use a lone peer, but perhaps not a sibling.
+        ranks = {
+            member: (
+                *spread.compute_concentration(member.peer),
+                worker_counts[member.peer.credential_name] == 1,
+            )
+            for member in (voter, *candidates)
+        }
+        if (best := min(ranks, key=ranks.__getitem__)) != voter:
+            gains[Replacement(voter, best)] = tuple(map(operator.sub, ranks[voter], ranks[best]))
     return max(gains, key=gains.__getitem__, default=None)
 
 
@@ -206,10 +217,11 @@ def _choose_founders(states: Sequence[MemberState], count: int) -> tuple[Member,
     caught_up = [state for state in states if state.member.is_voter or state.is_healthy]
     voter_count = min(count, VOTER_COUNT)
     willing = [state for state in caught_up if not state.member.peer.avoids_voting]
-    voters = _choose_moved_learners(willing, voter_count, destination=())
+    voters = _choose_moved_learners(willing, voter_count, destination=(), for_voting=True)
     remaining = [state for state in states if state.member not in voters]
     learners = _choose_moved_learners(remaining, count - len(voters), destination=voters)
-    if len(voters) < voter_count or len(voters) + len(learners) < count:
+    slot_count = count_voter_slots(voter.peer for voter in voters)
+    if slot_count < voter_count or len(voters) + len(learners) < count:
         return None
     return (*(replace(voter, is_voter=True) for voter in voters), *learners)
 
@@ -238,7 +250,8 @@ def choose_donated_members(
     ]
     if for_voting:
         states = [state for state in states if not state.member.peer.avoids_voting]
-    return tuple(_choose_moved_learners(states, count, get_live_members(target), region))
+    destination = get_live_members(target)
+    return tuple(_choose_moved_learners(states, count, destination, region, for_voting=True))
 
 
 def list_successors(states: Sequence[MemberState], leader_id: MemberId) -> list[MemberId]:
@@ -278,11 +291,20 @@ def _get_staying_states(states: Sequence[MemberState]) -> list[MemberState]:
     ]
 
 
-def _choose_addition(
-    voters: Sequence[Member], candidates: Sequence[Member], region_aliases: Mapping[str, str]
-) -> Member:
-    spread = Spread(voters, region_aliases)
-    return min(candidates, key=lambda member: spread.compute_concentration(member.peer))
+def _list_possible_voters(candidates: Iterable[Member], voters: Iterable[Member]) -> list[Member]:
+    """Return the `candidates` whose credential has none of `voters`."""
+    names = {voter.peer.credential_name for voter in voters}
+    return [member for member in candidates if member.peer.credential_name not in names]
+
+
+def _choose_addition(staying: Sequence[Member], candidates: Sequence[MemberState]) -> Member:
+    eligible = (
+        [state.member for state in candidates if state.is_proven]
+        or [state.member for state in candidates if not state.member.peer.avoids_voting]
+        or [state.member for state in candidates]
+    )
+    spread = Spread(staying, find_region_aliases([*staying, *eligible]))
+    return min(eligible, key=lambda member: spread.compute_concentration(member.peer))
 
 
 def _choose_voter_change(
@@ -307,8 +329,12 @@ def _choose_voter_change(
     learners = [state for state in _get_staying_states(states) if not state.member.is_voter]
     healthy = [state for state in learners if state.is_healthy]
     candidates = [state for state in healthy if state.member.id not in returning_ids]
-    proven = [state.member for state in candidates if state.is_proven]
-    willing = [state.member for state in candidates if not state.member.peer.avoids_voting]
+    staying = [state.member for state in voters if state not in failed + leaving]
+
+    def list_replacements(voter: MemberState | None) -> list[MemberState]:
+        others = (state.member for state in voters if state is not voter)
+        possible = _list_possible_voters((state.member for state in candidates), others)
+        return [state for state in candidates if state.member in possible]
 
     if len(voters) > VOTER_COUNT or _find_superseded_ids(voters) - {leader_id}:
         # Release 0.3 added a replacement before it removed a voter.
@@ -322,24 +348,25 @@ def _choose_voter_change(
     for state in failed:
         if state.member.peer.name in returning:
             return Replacement(state.member, returning[state.member.peer.name])
-    if candidates:
-        staying = [state.member for state in voters if state not in failed + leaving]
-        eligible = proven or willing or [state.member for state in candidates]
-        addition = _choose_addition(staying, eligible, find_region_aliases([*staying, *eligible]))
-        if failed:
-            return Replacement(failed[0].member, addition)
-        if len(voters) < VOTER_COUNT:
-            return Replacement(None, addition)
-        if leaving and len(candidates) > len(suspects):
-            return Replacement(leaving[0].member, addition)
-        if not (leaving or suspects):
-            unwilling = [state.member for state in followers if state.member.peer.avoids_voting]
-            if unwilling and willing:
-                return Replacement(unwilling[0], addition)
-            if is_splitting:
-                return _find_split_replacement(staying, proven, leader_id)
-            return find_spreading_replacement([*staying, *proven], leader_id)
-    elif can_shrink and leaving and not suspects and all(learner.is_faulty for learner in learners):
+    for state in failed:
+        if replacements := list_replacements(state):
+            return Replacement(state.member, _choose_addition(staying, replacements))
+    if len(voters) < VOTER_COUNT and (additions := list_replacements(None)):
+        return Replacement(None, _choose_addition(staying, additions))
+    for state in leaving:
+        replacements = list_replacements(state)
+        if count_voter_slots(other.member.peer for other in replacements) > len(suspects):
+            return Replacement(state.member, _choose_addition(staying, replacements))
+    if candidates and not (failed or leaving or suspects):
+        for state in (state for state in followers if state.member.peer.avoids_voting):
+            if willing := [s for s in list_replacements(state) if not s.member.peer.avoids_voting]:
+                return Replacement(state.member, _choose_addition(staying, willing))
+        proven = [state.member for state in candidates if state.is_proven]
+        if is_splitting:
+            return _find_split_replacement(staying, proven, leader_id)
+        return find_spreading_replacement([*staying, *proven], leader_id)
+    usable = (state.member for state in learners if not state.is_faulty)
+    if can_shrink and leaving and not (suspects or _list_possible_voters(usable, staying)):
         healthy_count = sum(s.is_healthy and s not in failed + leaving[:1] for s in voters)
         if healthy_count >= COPY_COUNT:
             # A failed voter goes first: 3 healthy voters of 4 would survive no further failure.
@@ -360,22 +387,28 @@ def _find_split_replacement(
         """Whether `choose_split_members` would have to keep one of too few learners."""
         return len(learners) == VOTER_COUNT and not _has_oldest_release(staying, members)
 
+    def count_missing_founders(moving: Sequence[Member]) -> int:
+        return max(0, VOTER_COUNT - count_voter_slots(member.peer for member in moving))
+
     def count_shortages(staying: Sequence[Member], moving: Sequence[Member]) -> list[int]:
         """If the members can spread only one group over a kind of domain, it is the old one."""
         return [
+            count_missing_founders(moving),
             is_blocked(staying),
             *(count_missing_voters(staying, kind) for kind in DOMAIN_KINDS),
             *(count_missing_voters(moving, kind) for kind in kinds),
         ]
 
-    if not (is_blocked(voters) or any(count_missing_voters(learners, kind) for kind in kinds)):
+    lacks_credentials = len(learners) >= VOTER_COUNT and count_missing_founders(learners)
+    lacks_domains = any(count_missing_voters(learners, kind) for kind in kinds)
+    if not (lacks_credentials or is_blocked(voters) or lacks_domains):
         return None
     shortages: dict[Replacement | None, list[int]] = {None: count_shortages(voters, learners)}
     for voter, learner in itertools.product(voters, learners):
-        if voter.id != leader_id:
+        others = exclude_member(voters, voter)
+        if voter.id != leader_id and _list_possible_voters([learner], others):
             shortages[Replacement(voter, learner)] = count_shortages(
-                [*exclude_member(voters, voter), learner],
-                [*exclude_member(learners, learner), voter],
+                [*others, learner], [*exclude_member(learners, learner), voter]
             )
     return min(shortages, key=shortages.__getitem__)
 
@@ -385,8 +418,12 @@ def _choose_moved_learners(
     count: int,
     destination: Sequence[Member],
     region: str | None = None,
+    for_voting: bool = False,
 ) -> list[Member]:
-    """Choose learners from the domains in which this group has most and `destination` least."""
+    """Choose learners from the domains in which this group has most and `destination` least.
+
+    `for_voting` puts first the credentials that could vote there, before or after a split.
+    """
     returning_ids = _find_returning_ids(states)
     remaining = [
         state
@@ -398,7 +435,10 @@ def _choose_moved_learners(
         members = [state.member for state in remaining]
         target = Spread([*destination, *chosen])
         ranks = {
-            index: _rank_move(members, target, state)
+            index: (
+                min(target.count_siblings(state.member.peer), 2) if for_voting else 0,
+                _rank_move(members, target, state),
+            )
             for index, state in enumerate(remaining)
             if not state.member.is_voter and region in (None, state.member.peer.region)
         }
@@ -416,6 +456,7 @@ def _rank_move(members: Sequence[Member], target: Spread, state: MemberState) ->
     return (
         not peer.avoids_voting,  # The group may need its other learners as voters.
         source.compute_gain(peer) - target.compute_gain(peer),
+        target.count_siblings(peer) - source.count_siblings(peer),
         target_region_count - source_region_count,
         target_host_count - source_host_count,
         state.is_healthy,  # Moving a learner that has not caught up discards no finished copy.

@@ -1,6 +1,9 @@
-"""How members are distributed over failure domains: hosts, institutions and regions. Pure."""
+"""How members are distributed over credentials, hosts, institutions and regions. Pure.
 
-from collections import Counter
+At most one voter for each credential is a rule. The limits of the other domains are goals.
+"""
+
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from operator import countOf
 
@@ -24,7 +27,10 @@ def find_critical_domains(voters: Sequence[Member]) -> dict[str, str]:
 
 def count_missing_voters(candidates: Sequence[Member], kind: str, group_count: int = 1) -> int:
     """Return how many voters of `group_count` groups exceed the limit of a `kind` of domain."""
-    counts = Counter(getattr(candidate.peer, kind) for candidate in candidates).values()
+    domains = defaultdict(list)
+    for candidate in candidates:
+        domains[getattr(candidate.peer, kind)].append(candidate.peer)
+    counts = (count_voter_slots(peers, group_count) for peers in domains.values())
     eligible_count = sum(min(count, group_count * MAX_VOTERS_PER_DOMAIN) for count in counts)
     return max(0, group_count * VOTER_COUNT - eligible_count)
 
@@ -45,12 +51,12 @@ def count_possible_groups(peers: Iterable[PeerInfo]) -> int:
 
 
 def find_region_aliases(members: Iterable[Member]) -> dict[str, str]:
-    """Map each region of only one member to the largest region, unless the voters need it.
+    """Map each region of only one credential to the largest region, unless the voters need it.
 
     Otherwise any machine would become a voter by naming a region of its own. The voters need such
     regions if only with them they can survive the loss of any region.
     """
-    counts = Counter(member.peer.region for member in members)
+    counts = Counter({m.peer.credential_name: m.peer.region for m in members}.values())
     lone_regions = [region for region, count in counts.items() if count == 1]
     capacity = MAX_VOTERS_PER_DOMAIN * (len(counts) - len(lone_regions))
     if not capacity or capacity < VOTER_COUNT <= capacity + len(lone_regions):
@@ -65,6 +71,11 @@ class Spread:
         """`region_aliases` are for `compute_concentration` only."""
         aliases = self._region_aliases = region_aliases or {}
         peers = [member.peer for member in members]
+        self._peers = peers
+        # Workers of one credential are one possible voter, on one host.
+        voters = {peer.credential_name: peer for peer in peers}
+        self._credential_names, self._has_siblings = voters.keys(), len(voters) < len(peers)
+        peers = list(voters.values())
         self._hosts = Counter(peer.host for peer in peers)
         self._institutions = Counter(peer.institution for peer in peers)
         self._regions = Counter(aliases.get(peer.region, peer.region) for peer in peers)
@@ -90,7 +101,17 @@ class Spread:
 
     def count_colocated(self, peer: PeerInfo) -> tuple[int, int]:
         """Return the number of members in the region of `peer`, and on its host."""
-        return self._regions[peer.region], self._hosts[peer.host]
+        if not self._has_siblings:
+            return self._regions[peer.region], self._hosts[peer.host]
+        region_count = sum(other.region == peer.region for other in self._peers)
+        return region_count, sum(other.host == peer.host for other in self._peers)
+
+    def count_siblings(self, peer: PeerInfo) -> int:
+        """Return the number of other workers of the credential of `peer` among the members."""
+        if (credential_name := peer.credential_name) not in self._credential_names:
+            return 0
+        names = {other.name for other in self._peers if other.credential_name == credential_name}
+        return len(names - {peer.name})
 
     def compute_gain(self, peer: PeerInfo) -> int:
         """Return the weight of the placement goals that adding `peer` to these members advances.
@@ -99,6 +120,8 @@ class Spread:
         and VOTER_COUNT members of which no domain has more than MAX_VOTERS_PER_DOMAIN. A reader
         on a second host of a region has weight 1.
         """
+        if self.count_siblings(peer):
+            return 0
         gain = int(peer.region not in self._regions)
         gain += peer.institution not in self._institutions and len(self._institutions) < VOTER_COUNT
         for counts, domain in (

@@ -1,11 +1,14 @@
 """The ring as the balancer sees it: sizes and member counts once current handoffs have ended."""
 
+import sys
 from collections.abc import Sequence
 from itertools import pairwise
 
+from topicring.balancing.spread import Spread, count_possible_groups, count_voter_slots
 from topicring.gossip.range_map import RangeMap
 from topicring.model.manifest import MAX_GROUP_SIZE, MIN_GROUP_SIZE, Manifest
-from topicring.model.ring import VOTER_COUNT, GroupId, RangeRecord, get_live_members
+from topicring.model.ring import VOTER_COUNT, GroupId, Member, PeerInfo, RangeRecord, get_live_members
+from topicring.model.worker_names import WORKER_SEPARATOR
 
 # With `auto`, the ring stays at this many ranges while its groups grow from the smallest size to
 # the largest. A further range would cost queries more than a further learner costs writes; see
@@ -38,6 +41,14 @@ def compute_group_size(manifest: Manifest, peer_count: int) -> int:
 def compute_member_limit(group_size: int) -> int:
     """Return the number of members that a group admits."""
     return 4 * group_size + 10
+
+
+def has_sibling_limit(members: Sequence[Member], peer: PeerInfo, group_size: int) -> bool:
+    """Return whether `members` admit no further worker of the credential of `peer`.
+
+    Otherwise fewer than VOTER_COUNT credentials could fill a group, which then could never split.
+    """
+    return Spread(members).count_siblings(peer) >= compute_member_limit(group_size) // VOTER_COUNT
 
 
 def compute_range_count(manifest: Manifest, peer_count: int) -> int:
@@ -116,6 +127,20 @@ class RingView:
             len(get_live_members(record)) - _count_eligible_members(record)
             for record in records.values()
         )
+        self.has_workers = any(
+            WORKER_SEPARATOR in member.peer.name
+            for record in records.values()
+            for member in record.members
+        )
+        # Workers of one credential are one possible voter in each group.
+        self.voter_slot_counts, self.max_group_count = self.live_counts, sys.maxsize
+        if self.has_workers:
+            self.voter_slot_counts = [
+                count_voter_slots(member.peer for member in get_live_members(record))
+                for record in self.records
+            ]
+            peers = {peer for record in records.values() for peer in _list_eligible_peers(record)}
+            self.max_group_count = count_possible_groups(peers) + len(self.split_target_ids)
         reports = {group for record in records.values() for group in record.load.leaderless_groups}
         self.is_leaderless = [(record.group_id, record.term) in reports for record in self.records]
 
@@ -151,6 +176,10 @@ class RingView:
 
     def is_idle(self, index: int) -> bool:
         return self.records[index].load.handoff is None
+
+    def can_split(self, index: int) -> bool:
+        """Return whether the members of range `index` include the voters of two groups."""
+        return count_voter_slots(_list_eligible_peers(self.records[index]), 2) >= 2 * VOTER_COUNT
 
     def can_admit_learner(self, recipient: int, donor: int) -> bool:
         """During an upgrade, the learners of `donor` may all be too old for `recipient`."""
@@ -188,6 +217,10 @@ class RingView:
         It rises from 0 at a third of `write_limit` to 1 at half, or merges would undo write splits.
         """
         return min(1.0, max(0.0, 6 * write_rate / self.write_limit - 2))
+
+
+def _list_eligible_peers(record: RangeRecord) -> list[PeerInfo]:
+    return [member.peer for member in get_live_members(record) if not member.peer.avoids_voting]
 
 
 def _count_eligible_members(record: RangeRecord) -> int:

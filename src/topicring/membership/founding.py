@@ -70,8 +70,13 @@ async def bootstrap_ring(
             )
     peers = list({hello.peer.name: hello.peer for hello in hellos}.values())
     peers.sort(key=lambda peer: peer.avoids_voting)
-    if len(peers) < COPY_COUNT:
-        raise InvalidRequestError(f"a ring needs {COPY_COUNT} distinct peers, got {len(peers)}")
+    voters = list({peer.credential_name: peer for peer in peers}.values())[:VOTER_COUNT]
+    if len(voters) < COPY_COUNT:
+        raise InvalidRequestError(
+            f"a ring needs {COPY_COUNT} distinct peers, each with credentials of its own, got "
+            f"{len(voters)}"
+        )
+    peers.sort(key=lambda peer: peer not in voters)
 
     command_id = generate_id(runtime.rng)
     reserved = peers.copy()  # Also every peer that their `--join` addresses lead to.
@@ -115,10 +120,7 @@ async def bootstrap_ring(
     def request_offers() -> Awaitable[list[Member]]:
         """Offers expire, so a retry renews all of them."""
         return asyncio.gather(
-            *(
-                request_offer(endpoint, peer, None, is_voter=index < VOTER_COUNT)
-                for index, peer in enumerate(peers)
-            )
+            *(request_offer(endpoint, peer, None, is_voter=peer in voters) for peer in peers)
         )
 
     members = await _retry_after_timeouts(runtime, request_offers)
@@ -204,6 +206,9 @@ async def request_offer(
 
 async def create_group(endpoint: Endpoint, request: FoundRequest, has_rows: bool = False) -> None:
     """Return once every member has stored the new group."""
+    names = [member.peer.credential_name for member in request.members if member.is_voter]
+    if len(set(names)) < len(names):
+        raise ValueError(f"a credential must have one slot, but the voters are {names}")
     method = CREATE_FILLED_GROUP if has_rows else CREATE_GROUP
 
     async def deliver_request(peer: PeerInfo) -> None:

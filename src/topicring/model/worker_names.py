@@ -7,6 +7,9 @@ name has a `+`, and the institution stays the suffix.
 import re
 
 MAX_WORKER_COUNT = 64
+WORKER_SEPARATOR = "+"
+# An earlier peer refuses a worker's name, and would let two workers of a credential vote.
+WORKER_PROTOCOL_VERSION = 6
 
 _WORKER_NAME = re.compile(r"([^+@]+)\+([2-9]|[1-9][0-9])(@[^+@]+)?")
 
@@ -14,17 +17,17 @@ _WORKER_NAME = re.compile(r"([^+@]+)\+([2-9]|[1-9][0-9])(@[^+@]+)?")
 def build_worker_name(credential_name: str, worker_number: int) -> str:
     if worker_number == 1:
         return credential_name
-    common_name, separator, institution = credential_name.partition("@")
-    return f"{common_name}+{worker_number}{separator}{institution}"
+    common_name, at_sign, institution = credential_name.partition("@")
+    return f"{common_name}{WORKER_SEPARATOR}{worker_number}{at_sign}{institution}"
 
 
 def parse_worker_name(peer_name: str) -> tuple[str, int]:
     """Return the credential's name and the worker number, of which each pair has one spelling."""
-    match = _WORKER_NAME.fullmatch(peer_name) if "+" in peer_name else None
+    match = _WORKER_NAME.fullmatch(peer_name)
     if match is None or int(match[2]) > MAX_WORKER_COUNT:
         return peer_name, 1
     return match[1] + (match[3] or ""), int(match[2])
 
 
 def get_credential_name(peer_name: str) -> str:
-    return parse_worker_name(peer_name)[0] if "+" in peer_name else peer_name
+    return parse_worker_name(peer_name)[0] if WORKER_SEPARATOR in peer_name else peer_name

@@ -1,7 +1,7 @@
 """The one rule by which a quarantined copy may be deleted. Pure.
 
 Each of its keys must have an owner with a confirmed leader, whose history has all of the copy's
-writes, and of which enough peers have a copy.
+writes, and of which enough peers have a copy. The workers of one credential count once.
 
 Survivors of one recovery order themselves by their logs and names, and each counts only on those
 above it. So they never all give up their copies, and the best one is the last to go.
@@ -50,11 +50,14 @@ def is_redundant(
         # A log of its group past the last one that had these keys may have given them away.
         positions = (source.position for source in sources if source.group_id == holder.group_id)
         max_position = max(positions, default=(0, 0))
-        return min_copy_count <= sum(
-            _has_owner_copy(reply, owner, holder.member)
-            or _has_better_log(reply, holder.member, max_position)
+        credential_names = {
+            report.peer.credential_name
             for reply in replies
-        )
+            if _has_owner_copy(reply, owner, holder.member)
+            or _has_better_log(reply, holder.member, max_position)
+            for report in reply.list_reports()
+        }
+        return len(credential_names) >= min_copy_count
 
     return all(
         is_part_redundant(copy, part)

@@ -18,7 +18,7 @@ from topicring.balancing.placement import (
     plan_members,
     tolerate_saturated_voter,
 )
-from topicring.balancing.view import compute_group_size, compute_member_limit
+from topicring.balancing.view import compute_group_size, compute_member_limit, has_sibling_limit
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
 from topicring.model.errors import (
@@ -28,8 +28,9 @@ from topicring.model.errors import (
     TopicringError,
     UnavailableError,
 )
-from topicring.model.ring import COPY_COUNT, VOTER_COUNT, GroupId, Member, MemberId
+from topicring.model.ring import COPY_COUNT, VOTER_COUNT, GroupId, Member, MemberId, PeerInfo
 from topicring.model.slots import assign_slots
+from topicring.model.worker_names import WORKER_PROTOCOL_VERSION
 from topicring.protocol.membership_messages import (
     NOTIFY_REMOVAL,
     JoinRequest,
@@ -126,10 +127,10 @@ class Reconfigurator:
         self._check_version(member)
         if self._log.configuration.get_member(member.id) is None:
             if request.verify_address:
-                self._check_capacity()
+                self._check_capacity(member.peer)
                 self._begin_admission(member.id)
                 await self._verify_address(member)
-            self._check_capacity()
+            self._check_capacity(member.peer)
             self._joiners[member.id] = member
             self._has_requests.notify()
         is_admitted = await self._replica.changed.wait_for(
@@ -152,7 +153,7 @@ class Reconfigurator:
         self._leave_expiries[member_id] = now + LEAVE_REQUEST_LIFETIME
         self._has_requests.notify()
         others = [state for state in self.get_states() if state.member.id != member_id]
-        names = {state.member.peer.name for state in others if not state.is_faulty}
+        names = {state.member.peer.credential_name for state in others if not state.is_faulty}
         is_irreplaceable = self._is_only_group() and len(names) < COPY_COUNT
         return MemberStatus.IRREPLACEABLE if is_irreplaceable else MemberStatus.MEMBER
 
@@ -347,14 +348,22 @@ class Reconfigurator:
                 f"all members have protocol version {configuration.version}, and {peer.name} has "
                 f"{peer.version}: upgrade topicring"
             )
+        if peer.name != peer.credential_name and configuration.version < WORKER_PROTOCOL_VERSION:
+            raise UnavailableError(
+                f"worker {peer.name} needs protocol version {WORKER_PROTOCOL_VERSION} on all "
+                f"members, and one has {configuration.version}"
+            )
 
-    def _check_capacity(self) -> None:
+    def _check_capacity(self, peer: PeerInfo) -> None:
         """Refuse more members than a leader can replicate to; the group splits, and they retry."""
         peer_count = sum(len(record.members) for record in self._range_map.get_records())
-        capacity = compute_member_limit(compute_group_size(self._context.manifest, peer_count))
-        member_count = sum(not member.is_absent for member in self._log.configuration.members)
-        if member_count + len(self._joiners) >= capacity:
+        group_size = compute_group_size(self._context.manifest, peer_count)
+        members = [member for member in self._log.configuration.members if not member.is_absent]
+        members += self._joiners.values()
+        if len(members) >= (capacity := compute_member_limit(group_size)):
             raise OverloadedError(f"the group has its limit of {capacity} members")
+        if has_sibling_limit(members, peer, group_size):
+            raise OverloadedError(f"the group has its limit of workers of {peer.credential_name}")
 
     def _begin_admission(self, member_id: MemberId) -> None:
         now, log = self._context.runtime.get_time(), self._log

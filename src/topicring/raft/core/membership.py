@@ -23,11 +23,11 @@ def validate_change(current: Configuration, members: Sequence[Member], leader_id
             f"members may add and remove at most one voter each, but changes "
             f"{sorted(old_ids ^ new_ids)}"
         )
-    names = [member.peer.name for member in members if member.is_voter]
+    names = [member.peer.credential_name for member in members if member.is_voter]
     if any(
-        member.id in new_ids - old_ids and names.count(member.peer.name) > 1 for member in members
+        member.id in new_ids - old_ids and names.count(member.peer.credential_name) > 1 for member in members
     ):
-        raise ValueError(f"members must give a peer one slot, but the voters are {names}")
+        raise ValueError(f"members must give a credential one slot, but the voters are {names}")
     if leader_id not in new_ids:
         raise ValueError(f"members must keep the leader {leader_id} as a voter")
 

@@ -377,13 +377,13 @@ def can_commit(index: int, first_index_of_term: int) -> bool:
 
 
 def get_copied_index(voters: Iterable[Progress]) -> int:
-    """Return the highest index on COPY_COUNT voters' disks. Members of one peer share a disk.
+    """Return the highest index on COPY_COUNT voters' disks. Members of one credential share a host.
 
     A learner's copy does not count, because no election consults it.
     """
     names = set()
     for progress in sorted(voters, key=lambda item: item.synced_index, reverse=True):
-        names.add(progress.member.peer.name)
+        names.add(progress.member.peer.credential_name)
         if len(names) == COPY_COUNT:
             return progress.synced_index
     return 0

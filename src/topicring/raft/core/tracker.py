@@ -92,7 +92,7 @@ class GroupTracker:
         names = set()
         for progress in self.voters:
             if self.is_reachable(progress, now):
-                names.add(progress.member.peer.name)
+                names.add(progress.member.peer.credential_name)
                 if len(names) == COPY_COUNT:
                     return True
         return False
