@@ -32,6 +32,10 @@ def parse_faults(context, parameter, text):
     return names
 
 
+def parse_counts(context, parameter, text):
+    return text and tuple(click.IntRange(1, 6)(count) for count in text.split(","))
+
+
 def run_seed(overrides, is_logging, seed):
     return run_scenario(generate_scenario(seed, **overrides), sys.stdout if is_logging else None)
 
@@ -41,6 +45,9 @@ def run_seed(overrides, is_logging, seed):
 @click.option("--jobs", "job_count", type=click.IntRange(1), default=1, help="Worker processes.")
 @click.option("--log", "is_logging", is_flag=True, help="Print the log, in virtual time.")
 @click.option("--peers", "peer_count", type=click.IntRange(3), help="Initial peer count.")
+@click.option(
+    "--workers", "worker_counts", callback=parse_counts, help="Of each host, such as 3,3,1,1,1."
+)
 @click.option(
     "--institutions", "institution_count", type=click.IntRange(0), help="0: one for each host."
 )

@@ -65,7 +65,9 @@ def plan_credential_donations(
                 group.members[name] += 1
                 spares[donor] = groups[donor].list_spare_credentials(group_counts[donor])
                 donations[donor, recipient] += 1
-    deficient = {i for i, group in enumerate(groups) if group.count_spare_slots(group_counts[i]) < 0}
+    deficient = {
+        i for i, group in enumerate(groups) if group.count_spare_slots(group_counts[i]) < 0
+    }
     return CredentialPlan(donations, deficient)
 
 

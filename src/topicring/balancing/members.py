@@ -222,7 +222,9 @@ def choose_range(
     """Return the index of the range that `peer` should join, at random so that joiners disperse."""
     spreads = [Spread(get_live_members(record)) for record in view.records]
     sibling_counts = [spread.count_siblings(peer) for spread in spreads]
-    if unwritable := [i for i in _find_unwritable_ranges(view, avoided_ids) if not sibling_counts[i]]:
+    if unwritable := [
+        i for i in _find_unwritable_ranges(view, avoided_ids) if not sibling_counts[i]
+    ]:
         return rng.choice(unwritable)  # Elsewhere the peer may become a voter, which never moves.
     indices = [
         index
@@ -246,7 +248,9 @@ def _find_unwritable_ranges(view: RingView, avoided_ids: Container[GroupId]) -> 
     """Return the ranges with a majority that lack the fewest members for a write, if any do."""
     counts = {
         index: count
-        for index, (record, count) in enumerate(zip(view.records, view.voter_slot_counts, strict=True))
+        for index, (record, count) in enumerate(
+            zip(view.records, view.voter_slot_counts, strict=True)
+        )
         if sum(member.is_voter for member in record.members) / 2 < count < COPY_COUNT
         and not (view.is_leaderless[index] or record.group_id in avoided_ids)
     }

@@ -7,7 +7,14 @@ from itertools import pairwise
 from topicring.balancing.spread import Spread, count_possible_groups, count_voter_slots
 from topicring.gossip.range_map import RangeMap
 from topicring.model.manifest import MAX_GROUP_SIZE, MIN_GROUP_SIZE, Manifest
-from topicring.model.ring import VOTER_COUNT, GroupId, Member, PeerInfo, RangeRecord, get_live_members
+from topicring.model.ring import (
+    VOTER_COUNT,
+    GroupId,
+    Member,
+    PeerInfo,
+    RangeRecord,
+    get_live_members,
+)
 from topicring.model.worker_names import WORKER_SEPARATOR
 
 # With `auto`, the ring stays at this many ranges while its groups grow from the smallest size to

@@ -19,6 +19,7 @@ from topicring.cli.trust_session import TrustSession, open_session
 from topicring.model.descriptor import validate_publisher
 from topicring.model.errors import InvalidRequestError, TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, generate_id
+from topicring.model.worker_names import get_credential_name
 from topicring.server.revocations import RESERVATION_LIFETIME, Reservation
 from topicring.trust.authority import Authority
 from topicring.trust.names import qualify_name, validate_name
@@ -76,6 +77,11 @@ def revoke_access(
         )
     authority = Authority.load(exchange_directory)
     peer_names = tuple(qualify_name(name, authority.institution) for name in peer_names)
+    for name in peer_names:
+        if (credential_name := get_credential_name(name)) != name:
+            raise click.UsageError(
+                f"--peer {name} is a worker; --peer {credential_name} revokes all of its workers"
+            )
     for institution in institutions:
         authority.check_administrator("revoke an institution")
         validate_name(institution, "institution")

@@ -273,8 +273,8 @@ class TrustSession:
         if (link := self._endpoint.get_link(peer.name)) is None:
             raise UnavailableError("the link closed")
         # Unlike a range record, a link proves the peer's institution.
-        institution = link.peer.institution
-        if chain := self._renewer.renew_chain(peer.name, institution, state.certificate, is_forced):
+        name, institution = peer.credential_name, link.peer.institution
+        if chain := self._renewer.renew_chain(name, institution, state.certificate, is_forced):
             await self._endpoint.call(peer, INSTALL_CERTIFICATE, chain, _CALL_TIMEOUT)
         return chain is not None
 

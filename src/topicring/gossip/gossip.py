@@ -45,7 +45,10 @@ class Gossip:
         self.range_map = RangeMap()
         self._runtime = runtime
         self._endpoint = endpoint
-        self._seeds = [seed for seed in seeds if seed != endpoint.local.address]
+        local = endpoint.local  # Its address leads to the first worker of its credential.
+        self._seeds = [
+            s for s in seeds if s != local.address or local.name != local.credential_name
+        ]
         self._store = GossipStore(disk)
         endpoint.on_revocation = self._store.mark_revoked
         self._partners = Partners(runtime, endpoint, self.range_map)

@@ -18,6 +18,7 @@ import msgspec
 from topicring.model.clocks import LEASE_DURATION, MAX_LEASE_DURATION
 from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo, RingId, generate_id
+from topicring.model.worker_names import parse_worker_name
 from topicring.protocol.method import NotSentError
 from topicring.runtime.environment import Runtime
 from topicring.transport import frames
@@ -66,6 +67,8 @@ class Hello(msgspec.Struct, frozen=True):
     lease_duration: float = LEASE_DURATION
     max_lease_duration: float = MAX_LEASE_DURATION
     replaced_ring_ids: tuple[RingId, ...] = ()  # The rings that `bootstrap` has replaced.
+    # Set by the dialer of a worker after the first: the port may now be that of a single peer.
+    receiver_name: str = ""
 
 
 def describe_revocation(name: str) -> str:
@@ -170,11 +173,13 @@ class Negotiator:
     ) -> Hello:
         answer: asyncio.Future[Hello] = asyncio.get_running_loop().create_future()
 
+        credential_name, worker_number = parse_worker_name(name or "")
+
         def create_receiver(connection: Connection) -> Receiver:
-            negotiation = Negotiation(self, connection, answer)
+            negotiation = Negotiation(self, connection, answer, name)
             if name is None and connection.remote_name == self._local.name:
                 negotiation.send_hello("identify")  # The address is an alias of this peer's own.
-            elif name is None or name == connection.remote_name:
+            elif name is None or credential_name == connection.remote_name:
                 negotiation.send_hello(purpose)
             else:
                 message = f"the peer at {address} is {connection.remote_name}, not {name}"
@@ -183,7 +188,7 @@ class Negotiator:
 
         try:
             async with asyncio.timeout(timeout):
-                await self._network.connect(address, create_receiver)
+                await self._network.connect(address, create_receiver, worker_number)
                 return await answer
         except InvalidCertificateError as error:
             raise IncompatiblePeerError(f"{name or 'the peer'} at {address}: {error}") from error
@@ -244,12 +249,14 @@ class Negotiator:
             problem = f"grants leases of {hello.lease_duration} s, over {MAX_LEASE_DURATION} s"
         elif hello.max_lease_duration < LEASE_DURATION:
             problem = f"waits {hello.max_lease_duration} s for leases of {LEASE_DURATION} s"
-        elif hello.peer.name != name:
+        elif hello.peer.credential_name != name:
             problem = f"uses the name {hello.peer.name!r}, which is not in its certificate"
         elif (institution := hello.peer.institution) != connection.remote_institution:
             problem = f"claims the institution {institution!r}, which is not in its certificate"
-        elif name == self._local.name and hello.purpose in _LINK_PURPOSES:
+        elif hello.peer.name == self._local.name and hello.purpose in _LINK_PURPOSES:
             problem = "is also the name of the peer that it dialed"
+        elif hello.receiver_name not in ("", self._local.name):
+            problem = f"has dialed {hello.receiver_name}, not {self._local.name}"
         elif self.is_peer_revoked(name, institution):
             raise RevokedPeerError(f"{name} is revoked")
         elif hello.manifest_digest != self._digest:
@@ -274,12 +281,18 @@ class Negotiator:
 class Negotiation:
     """The first receiver of a connection: it handles the hello, and then the link replaces it.
 
-    `answer` receives the result on the dialer's side; the acceptor has none.
+    `answer` receives the result on the dialer's side; the acceptor has none. `dialed_name` is the
+    peer that the dialer expects, if any.
     """
 
     def __init__(
-        self, negotiator: Negotiator, connection: Connection, answer: asyncio.Future[Hello] | None
+        self,
+        negotiator: Negotiator,
+        connection: Connection,
+        answer: asyncio.Future[Hello] | None,
+        dialed_name: str | None = None,
     ) -> None:
+        self._dialed_name = dialed_name
         self.connection = connection
         self.is_dialer = answer is not None
         self.sent_at = 0.0  # Of the local hello.
@@ -299,6 +312,8 @@ class Negotiation:
     ) -> None:
         hello = self._negotiator.build_hello(purpose, refusal, duplicate)
         connection = self.connection
+        if self._dialed_name and self._dialed_name != connection.remote_name:
+            hello = msgspec.structs.replace(hello, receiver_name=self._dialed_name)
         if self._negotiator.is_peer_revoked(connection.remote_name, connection.remote_institution):
             hello = msgspec.structs.replace(hello, is_receiver_revoked=True)
         self.sent_at, self.sent_ring_id = self._negotiator.runtime.get_time(), hello.ring_id
@@ -317,7 +332,7 @@ class Negotiation:
             self._handle_hello(frame)
         except ProtocolError:
             self.connection.close()
-        except IncompatiblePeerError as error:
+        except NotSentError as error:
             if self._answer is None:
                 self.send_hello("identify", refusal=str(error))
             else:
@@ -347,6 +362,8 @@ class Negotiation:
                 raise ProtocolError("this peer is still starting")
             self.send_hello("startup")
             return
+        if self._dialed_name and self._dialed_name != self.connection.remote_name:
+            self._check_worker_name(self._negotiator.decode_hello(body))
         hello = self._negotiator.verify_hello(self.connection, version, body)
         if not self.is_dialer and hello.purpose == "startup":
             raise ProtocolError("this peer has started")
@@ -355,6 +372,11 @@ class Negotiation:
             check.add_done_callback(functools.partial(self._finish_duplicate_check, hello))
         else:
             self._accept_hello(hello, ())
+
+    def _check_worker_name(self, hello: Hello) -> None:
+        """An absent worker is no refusal. A starting supervisor answers for all of its workers."""
+        if hello.peer.name != self._dialed_name and hello.purpose != "startup":
+            raise NotSentError(f"{hello.peer.name} runs without the worker {self._dialed_name}")
 
     def _finish_duplicate_check(self, hello: Hello, check: asyncio.Future[PeerInfo | None]) -> None:
         held_frames, self._held_frames = self._held_frames, None

@@ -16,7 +16,7 @@ class InvalidCertificateError(OSError):
 class Connection(Protocol):
     @property
     def remote_name(self) -> str:
-        """The peer name in the other side's certificate."""
+        """The name in the other side's certificate, which its workers share."""
 
     @property
     def remote_institution(self) -> str:
@@ -70,7 +70,9 @@ ReceiverFactory = Callable[[Connection], Receiver]
 class Network(Protocol):
     async def listen(self, create_receiver: ReceiverFactory) -> None: ...
 
-    async def connect(self, address: str, create_receiver: ReceiverFactory) -> None:
+    async def connect(
+        self, address: str, create_receiver: ReceiverFactory, worker_number: int = 1
+    ) -> None:
         """Open a connection. Raises `OSError`, or may hang: the caller sets the timeout."""
 
     async def close(self) -> None:

@@ -5,6 +5,7 @@ a handshake nor release the buffers that one large frame has grown (journal/peer
 """
 
 import asyncio
+import contextlib
 import logging
 import random
 import socket
@@ -18,6 +19,7 @@ from typing import Any, cast
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.environment import SystemRuntime
 from topicring.runtime.proxies import ProxySettings
+from topicring.runtime.tasks import TaskSet
 from topicring.transport.address import parse_address
 from topicring.transport.frames import LENGTH, LENGTH_BYTES, FrameReader, ProtocolError
 from topicring.transport.network import (
@@ -28,6 +30,7 @@ from topicring.transport.network import (
     Traffic,
 )
 from topicring.transport.resolver import Resolver
+from topicring.transport.shared_port import SERVER_NAMES, PassedListener
 from topicring.transport.sockets import (
     bind_sockets,
     connect_socket,
@@ -67,7 +70,7 @@ _pack_length, _get_time = LENGTH.pack, SystemRuntime.get_time
 class TlsNetwork:
     def __init__(
         self,
-        listen_address: str | None,
+        listen_address: str | PassedListener | None,
         server_context: ssl.SSLContext,
         client_context: ssl.SSLContext,
         proxies: ProxySettings | None = None,
@@ -75,7 +78,7 @@ class TlsNetwork:
         self._proxies = proxies
         self.replace_contexts(server_context, client_context)
         self._listen_address = listen_address
-        self._servers: list[asyncio.Server] = []
+        self._close_callbacks: list[Callable[[], object]] = []
         self._pacer = _HandshakePacer()
         self._resolver = Resolver()
         self.traffic = Traffic()
@@ -99,22 +102,36 @@ class TlsNetwork:
             asyncio.get_running_loop().call_later(delay, connection.close)
 
     async def listen(self, create_receiver: ReceiverFactory) -> None:
-        if self._listen_address is None:
-            return
-        for bound in await bind_sockets(*parse_address(self._listen_address)):
-            server = await asyncio.get_running_loop().create_server(
-                lambda: self._create_connection(self._server_context, create_receiver, None),
-                sock=bound,
-                backlog=MAX_QUEUED_HANDSHAKES,
-            )
-            self._servers.append(server)
+        loop, source = asyncio.get_running_loop(), self._listen_address
 
-    async def connect(self, address: str, create_receiver: ReceiverFactory) -> None:
+        def create_protocol() -> _TlsConnection:
+            return self._create_connection(self._server_context, create_receiver, None)
+
+        def accept_connection(listener: PassedListener, tasks: TaskSet) -> None:
+            with contextlib.suppress(OSError):
+                tasks.spawn(_open_accepted(create_protocol, listener.accept()[0]))
+
+        if isinstance(source, PassedListener):
+            loop.add_reader(source, accept_connection, source, TaskSet(is_critical=False))
+            self._close_callbacks.append(lambda: loop.remove_reader(source))
+        elif source is not None:
+            for bound in await bind_sockets(*parse_address(source)):
+                server = await loop.create_server(
+                    create_protocol, sock=bound, backlog=MAX_QUEUED_HANDSHAKES
+                )
+                self._close_callbacks.append(server.close)
+
+    async def connect(
+        self, address: str, create_receiver: ReceiverFactory, worker_number: int = 1
+    ) -> None:
         loop = asyncio.get_running_loop()
         outcome: asyncio.Future[OSError | None] = loop.create_future()
 
         def create_protocol() -> _TlsConnection:
-            return self._create_connection(self._client_context, create_receiver, outcome)
+            server_name = SERVER_NAMES.get(worker_number)
+            return self._create_connection(
+                self._client_context, create_receiver, outcome, server_name
+            )
 
         try:
             host, port = parse_address(address)
@@ -138,18 +155,28 @@ class TlsNetwork:
             raise
 
     async def close(self) -> None:
-        while self._servers:
-            self._servers.pop().close()
+        while self._close_callbacks:
+            self._close_callbacks.pop()()
 
     def _create_connection(
         self,
         context: ssl.SSLContext,
         create_receiver: ReceiverFactory,
         outcome: asyncio.Future[OSError | None] | None,
+        server_name: str | None = None,
     ) -> "_TlsConnection":
-        connection = _TlsConnection(context, self._pacer, self.traffic, create_receiver, outcome)
+        connection = _TlsConnection(
+            context, self._pacer, self.traffic, create_receiver, outcome, server_name
+        )
         self._connections.add(connection)
         return connection
+
+
+async def _open_accepted(
+    create_protocol: Callable[[], asyncio.Protocol], accepted: socket.socket
+) -> None:
+    with contextlib.suppress(OSError):  # The dialer has given up.
+        await asyncio.get_running_loop().connect_accepted_socket(create_protocol, accepted)
 
 
 class _HandshakePacer:
@@ -220,12 +247,13 @@ class _TlsConnection(asyncio.Protocol):
         traffic: Traffic,
         create_receiver: ReceiverFactory,
         outcome: asyncio.Future[OSError | None] | None,
+        server_name: str | None,
     ) -> None:
         self.remote_name = self.remote_institution = ""
         self.has_backlog = False
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=outcome is None)
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, outcome is None, server_name)
         self._pacer = pacer
         self._traffic = traffic
         self._create_receiver = create_receiver

@@ -11,6 +11,7 @@ from typing import Literal
 
 import msgspec
 
+from topicring.model.worker_names import get_credential_name
 from topicring.trust.names import is_within, qualify_name
 
 # A digest of a publisher's older revocations, and the ids of the newest, which a peer may lack.
@@ -38,7 +39,7 @@ class RevocationList(msgspec.Struct, frozen=True):
         )
 
     def covers_peer(self, name: str, institution: str) -> bool:
-        return name in self.peer_names or institution in self.institutions
+        return get_credential_name(name) in self.peer_names or institution in self.institutions
 
     def restrict_to(self, signer: str) -> "RevocationList":
         """Return the entries that the institution `signer` may revoke; all for ""."""

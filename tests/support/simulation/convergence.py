@@ -5,6 +5,7 @@ import collections
 from tests.support.simulation.history import ViolationError
 from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START
 from topicring.model.ring import VOTER_COUNT
+from topicring.model.worker_names import get_credential_name
 
 
 def find_unconverged_reason(peers):
@@ -42,7 +43,7 @@ def find_unconverged_reason(peers):
 
 
 def _find_group_reason(replicas, peers):
-    expected_voter_count = min(VOTER_COUNT, len(peers))
+    expected_voter_count = min(VOTER_COUNT, len(set(map(get_credential_name, peers))))
     log, state = replicas[0].log, replicas[0].state
     indices = [replica.log.applied_index for replica in replicas]
     if any(replica.log.last_index != min(indices) for replica in replicas):

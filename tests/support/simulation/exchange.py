@@ -19,7 +19,15 @@ from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, KEY_SPACE_START, 
 from topicring.membership.founding import bootstrap_ring
 from topicring.model.errors import UnauthenticatedError
 from topicring.model.read_policy import ReadPolicy
-from topicring.model.ring import MAX_CLOCK_DRIFT, VOTER_COUNT, Member, PeerInfo, generate_id
+from topicring.model.ring import (
+    COPY_COUNT,
+    MAX_CLOCK_DRIFT,
+    VOTER_COUNT,
+    Member,
+    PeerInfo,
+    generate_id,
+)
+from topicring.model.worker_names import build_worker_name, parse_worker_name
 from topicring.raft.driver.startup import create_founder
 from topicring.replica.state.range_state import RangeState
 from topicring.replica.state.snapshot import RangeCapture
@@ -56,7 +64,7 @@ class Exchange:
         self.traffic = {}
         self.hosts = []
         self.nodes = {}  # By name, without the decommissioned ones.
-        self.drives = []  # With those of decommissioned nodes.
+        self._first_drives = {}  # By credential, with those of decommissioned nodes.
         self.watermarks = {}  # By peer name and host, for the nodes whose drives were copied.
         self.founder_images = {}  # The oldest backups.
         self.has_seeds = True  # Whether the nodes that start from now on get `--join` addresses.
@@ -64,7 +72,10 @@ class Exchange:
         self.revoked_tokens = set()
         self._clones = []
         self._newest_host = None
+        self._worker_numbers = collections.Counter()  # The highest, by credential.
         self._node_indices = itertools.count()
+        self._host_indices = itertools.count()
+        self._pending_workers = []  # The names that `_newest_host` still lacks.
         self._rng = scheduler.create_rng("exchange")
         self.monitor.handoff_listeners.append(lambda _: self.counters.update(["handoff_steps"]))
 
@@ -74,6 +85,10 @@ class Exchange:
             raise UnauthenticatedError(f"the token of {token!r} is revoked")
         return Claims(token, "id", 0, is_administrator=not token)
 
+    @property
+    def drives(self):
+        return self._first_drives.values()
+
     async def bootstrap_ring(self, founder_count):
         """Start `founder_count` peers, found the ring on them, and wait until they are ready."""
         await self.run_bootstrap(await self.start_founders(founder_count))
@@ -82,6 +97,10 @@ class Exchange:
 
     async def start_founders(self, founder_count):
         founders = [self.add_node() for _ in range(founder_count)]
+        while len({node.info.credential_name for node in founders}) < min(
+            founder_count, COPY_COUNT
+        ):
+            founders.append(self.add_node())
         await self._wait_for_nodes(lambda node: node.peer is not None, "has not started")
         return founders
 
@@ -111,11 +130,29 @@ class Exchange:
         else:  # A smaller group beside another converges only once the balancer has filled it.
             await self._wait_for_nodes(lambda node: node.is_ready, "is not ready")
 
-    def add_node(self, host=None):
+    def add_node(self, host=None, name=None):
         """Start a new peer, which joins by itself."""
-        node = self.create_node(host)
+        node = self.create_node(host, name)
         node.start()
         return node
+
+    def add_credential(self):
+        """Start a new peer, or with `worker_counts` a new host with all of its workers."""
+        self._pending_workers.clear()
+        self.add_node()
+        while self._pending_workers:
+            self.add_node()
+
+    def add_worker(self, node):
+        """Start a further worker of the credential of `node`, under a name that is still unused."""
+        credential_name = node.info.credential_name
+        number = self._worker_numbers[credential_name] + 1
+        return self.add_node(node.host, build_worker_name(credential_name, number))
+
+    def get_workers(self, node):
+        """Return the nodes with the credential of `node`, in the order of their numbers."""
+        name = node.info.credential_name
+        return [other for other in self.nodes.values() if other.info.credential_name == name]
 
     def add_spare_host(self, node):
         """Return a new, empty host in the institution and region of `node`."""
@@ -208,13 +245,27 @@ class Exchange:
         nodes = self.nodes.values()
         return [node.address for node in nodes if node.drive.has_replica and node is not excluded]
 
-    def create_node(self, host=None):
+    def _add_numbered_host(self, host_index):
+        region = f"region{host_index % self.scenario.region_count}"
+        self._newest_host = self.add_host(region, self.scenario.get_institution(host_index))
+
+    def _reserve_worker_names(self, credential_name, count):
+        self._worker_numbers[credential_name] = count
+        self._pending_workers = [build_worker_name(credential_name, n) for n in range(count, 0, -1)]
+
+    def create_node(self, host=None, name=None):
         index, scenario = next(self._node_indices), self.scenario
-        host_index, index_on_host = divmod(index, scenario.peers_per_host)
-        if host is None and (index_on_host == 0 or self._newest_host is None):
-            region = f"region{host_index % scenario.region_count}"
-            self._newest_host = self.add_host(region, scenario.get_institution(host_index))
-        node = self.nodes[f"p{index}"] = Node(self, f"p{index}", host or self._newest_host)
+        if host is None and (counts := scenario.worker_counts):
+            if not self._pending_workers:
+                self._add_numbered_host(host_index := next(self._host_indices))
+                self._reserve_worker_names(f"p{index}", counts[host_index % len(counts)])
+            name = self._pending_workers.pop()
+        elif host is None and (index % scenario.peers_per_host == 0 or self._newest_host is None):
+            self._add_numbered_host(index // scenario.peers_per_host)
+        name = name or f"p{index}"
+        credential_name, number = parse_worker_name(name)
+        self._worker_numbers[credential_name] = max(number, self._worker_numbers[credential_name])
+        node = self.nodes[name] = Node(self, name, host or self._newest_host)
         if scenario.no_vote_fraction:
             node.avoids_voting = self._rng.random() < scenario.no_vote_fraction
         node.version -= node.name in self.older_names
@@ -222,7 +273,9 @@ class Exchange:
             node.trusts_disk = self._rng.random() < scenario.trusted_fraction
         if index % 2:
             node.read_policy = ReadPolicy(radius_prediction="always")
-        self.drives.append(node.drive)
+        # The drives of one credential count once toward a write's durable copies.
+        first_drive = self._first_drives.setdefault(credential_name, node.drive)
+        node.drive.sync_records = first_drive.sync_records
         return node
 
     def add_host(self, region, institution):

@@ -100,10 +100,10 @@ class FaultModel:
     def end_damage(self, damage):
         damage.end_time = self._scheduler.now
 
-    def admit_destruction(self, node):
+    def admit_destruction(self, *nodes):
         previous = self._destroyed_names
-        self._destroyed_names = previous | {node.name}
-        if self.admit_damage([node], is_lasting=True):
+        self._destroyed_names = previous | {node.name for node in nodes}
+        if self.admit_damage(nodes, is_lasting=True):
             return True
         self._destroyed_names = previous
         return False

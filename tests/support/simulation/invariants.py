@@ -77,6 +77,7 @@ class OwnershipMonitor:
             log.applied_index, log.configuration, members, state, ownership, phases, log
         )
         if previous is None or log.configuration.index != previous.configuration.index:
+            _check_one_voter_per_credential(group_id, log.configuration)
             for listener in self.configuration_listeners:
                 listener(group_id, log.configuration)
         if previous is None or ownership != previous.ownership:
@@ -122,6 +123,15 @@ class OwnershipMonitor:
                     f"two writable owners: group {group_id:x} has {writable}, "
                     f"group {other_id:x} has {other_writable}"
                 )
+
+
+def _check_one_voter_per_credential(group_id, configuration):
+    for voter_ids in configuration.get_voter_sets():
+        peers = {
+            member.peer.name: member.peer for member in map(configuration.get_member, voter_ids)
+        }
+        if len({peer.credential_name for peer in peers.values()}) < len(peers):
+            raise ViolationError(f"group {group_id:x} has two voters of a credential: {[*peers]}")
 
 
 def _has_over_three_voters(configuration):

@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 
 from tests.support.simulation.connection import SimulatedConnection
 from tests.support.simulation.interface import HEALTHY_INTERFACE
+from topicring.model.worker_names import get_credential_name
 from topicring.transport.network import KEEPALIVE_IDLE
 
 _CONNECT_RETRY_DELAYS = (1, 2, 4, 8, 16, 32, 64)  # Linux's SYN retransmission schedule.
@@ -112,7 +113,7 @@ class SimulatedNetwork:
     def __init__(self, fabric, process, listen_address=None, institution="", name=None):
         self.fabric = fabric
         self.process = process
-        self.name = name or process.name
+        self.name = get_credential_name(name or process.name)
         self.institution = institution
         self.connections = {}  # The open ones, as an ordered set.
         self.sent_byte_count = 0
@@ -129,7 +130,8 @@ class SimulatedNetwork:
         self.create_receiver = create_receiver
         self.fabric.listeners[self._listen_address] = self
 
-    async def connect(self, address, create_receiver):
+    async def connect(self, address, create_receiver, worker_number=1):
+        """Each simulated worker has an address of its own."""
         server = await self._exchange_handshake(address)  # TCP.
         is_refused = self.fabric.rng.random() < self.fabric.conditions.refusal_rate
         if is_refused or server.create_receiver is None:

@@ -83,7 +83,7 @@ async def start_ring(exchange):
         await bootstrap_ring_with_crashes(exchange, founder_count)
     else:
         await exchange.bootstrap_ring(founder_count)
-    for _ in range(scenario.peer_count - founder_count):
+    for _ in range(scenario.peer_count - max(founder_count, len(exchange.nodes))):
         exchange.add_node()
 
 

@@ -3,10 +3,11 @@
 import random
 from dataclasses import dataclass, replace
 
-from tests.support.simulation.faults import DEFAULT_FAULTS, ISOLATED_FAULTS
+from tests.support.simulation.faults import DEFAULT_FAULTS, ISOLATED_FAULTS, WORKER_FAULTS
 from tests.support.simulation.mistaken_recovery import MISTAKEN_RECOVERY
 from tests.support.simulation.recoveries import RECOVERY_FAULTS
 from tests.support.simulation.rollbacks import ROLLBACK_FAULTS
+from topicring.balancing.placement import REMOVE_AFTER
 
 MIN_BYTES_PER_SECOND = 1.25e6  # The documented minimum bandwidth.
 WIDE_DIMENSIONS = 72  # Two stages of the wide kernel.
@@ -37,6 +38,7 @@ class Scenario:
     metadata_bytes: int = 0  # Added to each row.
     is_metadata_compressible: bool = False
     has_small_files: bool = False  # See small_files.py.
+    worker_counts: tuple = ()  # Of the hosts in turn, each with one credential.
     no_vote_fraction: float = 0.0  # Of the peers.
     trusted_fraction: float = 0.0  # Of the peers, which run with `--trust-disk`.
     has_cut_off_operator: bool = False  # Runs each `recover` that needs no grant.
@@ -84,10 +86,33 @@ def generate_scenario(seed, extra_faults=(), **overrides):
     else:
         scenario = _draw_storage(_draw_operators(_draw_constraints(scenario, rng)))
         scenario = _draw_layout(scenario)
+        if "peer_count" not in overrides:
+            scenario = _draw_workers(scenario)
     scenario = replace(scenario, **overrides)
+    if scenario.worker_counts:
+        scenario = _adapt_to_workers(scenario, overrides)
     if scenario.recovery_fault:  # It restores any disk, or lets peers return that were given up.
         scenario = replace(scenario, trusted_fraction=0.0)
     return replace(scenario, faults=(*scenario.faults, *extra_faults))
+
+
+def _draw_workers(scenario):
+    rng = random.Random(f"{scenario.seed}/workers")
+    if rng.random() >= 0.2:
+        return scenario
+    host_count = rng.choice((3, 4, 5, 5, 5, 6, 7, 9))
+    choices = rng.choice(((2,), (3,), (1, 2, 3), (1, 1, 4)))
+    return replace(scenario, worker_counts=tuple(rng.choice(choices) for _ in range(host_count)))
+
+
+def _adapt_to_workers(scenario, overrides):
+    return replace(
+        scenario,
+        peer_count=overrides.get("peer_count", sum(scenario.worker_counts)),
+        faults=overrides.get("faults", (*scenario.faults, *WORKER_FAULTS)),
+        # After the loss of a host, each round of merges may wait for its return.
+        convergence_timeout=scenario.convergence_timeout + 4 * REMOVE_AFTER,
+    )
 
 
 def _draw_layout(scenario):

@@ -25,7 +25,8 @@ def validate_change(current: Configuration, members: Sequence[Member], leader_id
         )
     names = [member.peer.credential_name for member in members if member.is_voter]
     if any(
-        member.id in new_ids - old_ids and names.count(member.peer.credential_name) > 1 for member in members
+        member.id in new_ids - old_ids and names.count(member.peer.credential_name) > 1
+        for member in members
     ):
         raise ValueError(f"members must give a credential one slot, but the voters are {names}")
     if leader_id not in new_ids:

@@ -107,8 +107,9 @@ async def add_node(injector, nodes):
 
 async def remove_node(injector, nodes):
     exchange, node = injector.exchange, nodes[0]
-    remaining = {other.name for other in exchange.nodes.values() if not other.is_leaving}
-    if len(remaining) > COPY_COUNT and not exchange.get_namesakes(node):
+    others = (other for other in exchange.nodes.values() if other.name != node.name)
+    remaining = {other.info.credential_name for other in others if not other.is_leaving}
+    if len(remaining) >= COPY_COUNT + node.is_leaving and not exchange.get_namesakes(node):
         injector.record_fault("leave", [node])
         await node.leave()
 
@@ -119,7 +120,7 @@ async def replace_node(injector, nodes):
         injector.record_fault("replace", nodes[:1])
         nodes[0].decommission()
         await injector.hold_fault()
-        injector.exchange.add_node()
+        injector.exchange.add_credential()
 
 
 def get_hosts(nodes):
