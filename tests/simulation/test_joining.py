@@ -24,7 +24,7 @@ from topicring.replica.state.machine import RangeMachine
 def intercept_connections(intercepted_address, handle_attempt):
     connect = SimulatedNetwork.connect
 
-    async def connect_or_intercept(network, address, create_receiver):
+    async def connect_or_intercept(network, address, create_receiver, _):
         if address == intercepted_address:
             await handle_attempt()
         await connect(network, address, create_receiver)

@@ -76,7 +76,7 @@ def move_node(harness, monkeypatch, node):
     operator = next(each for each in harness.exchange.nodes.values() if each.peer)
     operator_address, connect = operator.peer.endpoint.local.address, SimulatedNetwork.connect
 
-    async def connect_or_refuse(network, address, create_receiver):
+    async def connect_or_refuse(network, address, create_receiver, _):
         if (network.name, address) == (node.name, operator_address):
             raise ConnectionRefusedError(f"{address} refused the connection")
         await connect(network, address, create_receiver)

@@ -126,7 +126,7 @@ class RecoveryHarness:
         """Reset and refuse every connection between `nodes` and the other peers."""
         names, connect = {node.name for node in nodes}, SimulatedNetwork.connect
 
-        async def connect_or_refuse(network, address, create_receiver):
+        async def connect_or_refuse(network, address, create_receiver, _):
             if (network.name in names) != (network.fabric.listeners[address].name in names):
                 raise ConnectionRefusedError(f"{address} refused the connection")
             await connect(network, address, create_receiver)
