@@ -25,7 +25,7 @@ class Recorder:
         self.append_times.add(round(self.get_time(), 4))
         self.delays.append(self.get_time() - start_time)
         await asyncio.sleep(COMMIT_DURATION)
-        self.batcher.record_reply()
+        self.batcher.finish_write()
 
     async def run_open_loop(self, rate, count, byte_count=1000):
         rng, tasks = random.Random(0), []
@@ -35,7 +35,7 @@ class Recorder:
         await asyncio.gather(*tasks)
 
 
-@pytest.mark.parametrize(("rate", "period"), [(7, 1.0), (500, 0.02)])
+@pytest.mark.parametrize(("rate", "period"), [(7, 1.0), (10, 0.25), (500, 0.025)])
 @run_in_virtual_time
 async def test_independent_writers_share_about_one_append_in_each_period(rate, period):
     recorder = Recorder(period)
@@ -46,9 +46,16 @@ async def test_independent_writers_share_about_one_append_in_each_period(rate, p
 
 @run_in_virtual_time
 async def test_writes_of_a_quiet_group_hardly_ever_wait():
-    recorder = Recorder(0.02)
-    await recorder.run_open_loop(5, 1000)
+    recorder = Recorder(0.025)
+    await recorder.run_open_loop(10, 2000)
     assert sum(delay > 0 for delay in recorder.delays) < 10
+
+
+@run_in_virtual_time
+async def test_short_hold_saves_a_fifth_of_the_appends_from_25_writes_a_second():
+    recorder = Recorder(0.025)
+    await recorder.run_open_loop(25, 2000)
+    assert len(recorder.append_times) < 0.8 * 2000
 
 
 @run_in_virtual_time
@@ -60,7 +67,7 @@ async def test_write_after_a_pause_does_not_wait():
     assert recorder.delays[-1] == 0
 
 
-@pytest.mark.parametrize(("writer_count", "max_slowdown"), [(1, 1.1), (4, 1.6), (64, 1.6)])
+@pytest.mark.parametrize(("writer_count", "max_slowdown"), [(1, 1.01), (4, 1.6), (64, 1.6)])
 @run_in_virtual_time
 async def test_writers_that_wait_for_replies_never_wait_out_the_period(writer_count, max_slowdown):
     recorder, rng = Recorder(1.0), random.Random(0)

@@ -42,7 +42,6 @@ async def test_rejected_entry_of_a_partly_omitted_write_is_not_acknowledged(monk
     context = mock.Mock(**{"runtime.get_time": float, "endpoint.overload.sustained_lag": 0.0})
     replica = mock.Mock(state=Group().state, appended_writes={})
     replica.batching_policy.get_small_period = float
-    replica.log.configuration.members = ()
     replica.small_batcher, replica.write_queue = WriteBatcher(float), WriteQueue(float, bool)
     replica.log.submit_command.return_value = asyncio.get_running_loop().create_future()
     replica.log.submit_command.return_value.set_result(WriteRejection.EXPIRED)

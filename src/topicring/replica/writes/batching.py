@@ -12,13 +12,16 @@ from collections.abc import Callable
 FULL_BATCH_BYTES = 192 << 10
 # The same holds for this many writes, once they have been held for this long.
 FULL_BATCH_COUNT = 24
-FULL_BATCH_PERIOD = 0.02
-# A hold ends after this many mean gaps without an arrival: 3% of a Poisson stream's gaps.
+FULL_BATCH_PERIOD = 0.025
+# A hold begins only if this many further writes are expected in it: it then saves a third.
+MIN_EXPECTED_WRITES = 0.5
+# A hold ends after this many mean gaps without an arrival: 2% of a Poisson stream's gaps.
 MAX_SILENT_GAPS = 4
 MIN_GAP_SAMPLES = 3
 MAX_GAP_SAMPLES = 16
-# After each hold that no other write has joined, twice as many writes pass without one.
-MAX_SKIPPED_WRITES = 63
+MIN_PAUSE_DURATION = 1.0  # A longer gap may begin another stream, and discards the samples.
+# After this many writes that have overlapped no other, one writer is probably alone.
+MAX_LONE_WRITES = 8
 _TIMER_RESOLUTION = 0.001
 
 
@@ -33,13 +36,19 @@ class WriteBatcher:
         self._gap_start = -math.inf
         self._mean_gap = 0.0
         self._gap_count = 0
-        self._skip_limit = self._skip_count = 0
+        self._unfinished_count = 0  # The held writes, and the released ones that await a reply.
+        self._lone_count = MAX_LONE_WRITES
 
     def hold_write(self, byte_count: int, period: float) -> asyncio.Future[None] | None:
-        """Return a future that completes within `period`, or None if the write should not wait."""
+        """Return a future that completes within `period`, or None if the write should not wait.
+
+        `finish_write` must follow.
+        """
         now = self._get_time()
         self._record_gap(now - self._gap_start, period)
         self._gap_start = now
+        self._lone_count = 0 if self._unfinished_count else self._lone_count + 1
+        self._unfinished_count += 1
         if self._held_bytes + byte_count >= FULL_BATCH_BYTES:
             if not self._waiters:
                 return None
@@ -57,9 +66,12 @@ class WriteBatcher:
         self._arm_timer(now)
         return waiter
 
-    def record_reply(self) -> None:
+    def finish_write(self) -> None:
         """A writer that waits for this reply could not have sent its next write earlier."""
-        self._gap_start = self._get_time()
+        self._gap_start = now = self._get_time()
+        self._unfinished_count -= 1
+        if self._waiters and self._unfinished_count <= len(self._waiters):
+            self._arm_timer(now)
 
     def release_if_due(self, min_elapsed_share: float) -> None:
         """End a hold of which this share has passed, because an append is about to follow."""
@@ -69,21 +81,25 @@ class WriteBatcher:
                 self._release_writes()
 
     def _record_gap(self, gap: float, period: float) -> None:
-        if gap > 2 * period and not self._waiters:
+        if gap > max(2 * period, MIN_PAUSE_DURATION) and not self._waiters:
             self._gap_count = 0
         else:
             self._gap_count = min(self._gap_count + 1, MAX_GAP_SAMPLES)
             self._mean_gap += (gap - self._mean_gap) / self._gap_count
 
     def _should_begin_hold(self, period: float) -> bool:
-        if self._gap_count < MIN_GAP_SAMPLES or self._mean_gap >= period:
-            return False
-        self._skip_count = max(self._skip_count - 1, -1)
-        return self._skip_count < 0
+        return (
+            self._gap_count >= MIN_GAP_SAMPLES
+            and self._mean_gap * MIN_EXPECTED_WRITES < period
+            and self._lone_count < MAX_LONE_WRITES
+        )
 
     def _arm_timer(self, now: float) -> None:
         """A later deadline moves no timer: that costs more than one needless wake-up."""
-        deadline = min(self._hold_end, self._silence_end)
+        deadline = self._hold_end
+        # While an append is uncommitted, the next one would only queue behind its fsyncs.
+        if self._unfinished_count <= len(self._waiters):
+            deadline = min(deadline, self._silence_end)
         if deadline <= now:
             self._release_writes()
         elif deadline < self._timer_deadline:
@@ -99,9 +115,6 @@ class WriteBatcher:
 
     def _release_writes(self) -> None:
         waiters, self._waiters = self._waiters, []
-        is_alone = len(waiters) == 1
-        self._skip_limit = min(2 * self._skip_limit + 1, MAX_SKIPPED_WRITES) if is_alone else 0
-        self._skip_count = self._skip_limit
         if self._timer is not None:
             self._timer.cancel()
         self._timer, self._held_bytes = None, 0

@@ -32,8 +32,8 @@ from topicring.replica.replica import AppendedWrite, Replica, wait_for_commit
 from topicring.replica.state.range_state import WriteRejection
 from topicring.replica.writes.checks import build_expiry_error, check_write
 from topicring.replica.writes.pacing import (
+    BULK_BATCHING_PERIOD_PER_PEER,
     PACED_BYTES_PER_SECOND,
-    SMALL_BATCHING_PERIOD_PER_MEMBER,
     compute_limited_row_rate,
     compute_write_cost,
 )
@@ -66,30 +66,33 @@ async def commit_write(
     cost, is_bulk = compute_write_cost(write), request.batching_period > 0
     batcher = replica.bulk_batcher if is_bulk else replica.small_batcher
     period = min(_get_batching_period(replica, request), request.timeout / 4)
-    if hold := batcher.hold_write(cost, period):
-        await hold
-    while _is_responsible(replica, write):
-        if _is_blocked(replica, write):
-            await _wait_until_unblocked(replica, write, deadline - runtime.get_time())
-            continue
-        start_deadline = min(deadline, request.start_deadline - clock_offset)
-        ticket = Ticket(write.scope, is_bulk, cost, start_deadline, deadline)
-        if is_bulk:
-            ticket.pacing_duration = _compute_pacing_duration(replica, write, cost)
-        result = await _append_in_turn(context, replica, request, write, ticket)
-        if isinstance(result, bytes):
-            batcher.record_reply()
-            # A publisher's markers are read from one range, so no split may spread their load.
-            if write.kind is not WriteKind.MARKER:
-                replica.write_meter.event_count += 1
-                offset = runtime.rng.randrange(write.row_count) * KEY_BYTES
-                replica.written_key_sample.append(write.keys[offset : offset + KEY_BYTES])
-            return WriteReply(result, runtime.get_time() + clock_offset)
-        if isinstance(result, DeadlinePassed):
-            return result
-        if result is WriteRejection.EXPIRED:
-            raise build_expiry_error(replica, write)
-        # Otherwise its wait, or an entry just ahead of it, has changed a check.
+    hold = batcher.hold_write(cost, period)
+    try:
+        if hold:
+            await hold
+        while _is_responsible(replica, write):
+            if _is_blocked(replica, write):
+                await _wait_until_unblocked(replica, write, deadline - runtime.get_time())
+                continue
+            start_deadline = min(deadline, request.start_deadline - clock_offset)
+            ticket = Ticket(write.scope, is_bulk, cost, start_deadline, deadline)
+            if is_bulk:
+                ticket.pacing_duration = _compute_pacing_duration(replica, write, cost)
+            result = await _append_in_turn(context, replica, request, write, ticket)
+            if isinstance(result, bytes):
+                # A publisher's markers are read from one range, so no split may spread their load.
+                if write.kind is not WriteKind.MARKER:
+                    replica.write_meter.event_count += 1
+                    offset = runtime.rng.randrange(write.row_count) * KEY_BYTES
+                    replica.written_key_sample.append(write.keys[offset : offset + KEY_BYTES])
+                return WriteReply(result, runtime.get_time() + clock_offset)
+            if isinstance(result, DeadlinePassed):
+                return result
+            if result is WriteRejection.EXPIRED:
+                raise build_expiry_error(replica, write)
+            # Otherwise its wait, or an entry just ahead of it, has changed a check.
+    finally:
+        batcher.finish_write()
     return None
 
 
@@ -147,10 +150,13 @@ async def _append_in_turn(
 
 
 def _get_batching_period(replica: Replica, request: WriteRequest) -> float:
-    if request.batching_period and replica.is_serving_queries:
+    period = replica.batching_policy.get_small_period()
+    if not request.batching_period:
+        return period
+    if replica.is_serving_queries:
         return BULK_BATCHING_PERIOD
-    group_period = SMALL_BATCHING_PERIOD_PER_MEMBER * len(replica.log.configuration.members)
-    return max(replica.batching_policy.get_small_period(), group_period, request.batching_period)
+    peer_count = len(replica.range_map.routes) * len(replica.log.configuration.members)
+    return min(max(period, BULK_BATCHING_PERIOD_PER_PEER * peer_count), BULK_BATCHING_PERIOD)
 
 
 def _compute_pacing_duration(replica: Replica, write: Write, cost: int) -> float:

@@ -11,11 +11,11 @@ from topicring.runtime.overload import SAMPLE_INTERVAL, OverloadMonitor
 LIMITED_GROWTH_RATE = 0.02
 MIN_LIMITED_ROW_RATE = 4_000
 
-SMALL_BATCHING_PERIOD = 0.02
-# Each append wakes every member, so a larger group holds writes for longer.
-SMALL_BATCHING_PERIOD_PER_MEMBER = 0.0025
-# So does any leader as CPU becomes scarce: between these lags of its event loop, or these busy
-# shares of its host. See journal/write-batching.md.
+SMALL_BATCHING_PERIOD = 0.025
+# A bulk request wakes every peer, so a larger ring holds it for longer.
+BULK_BATCHING_PERIOD_PER_PEER = 0.001
+# A leader holds small writes for longer as CPU becomes scarce: between these lags of its event
+# loop, or these busy shares of its host. See journal/write-batching.md.
 MAX_SMALL_BATCHING_PERIOD = 0.25
 SHORTAGE_LAGS = 0.004, 0.007
 SHORTAGE_BUSY_SHARES = 0.5, 0.85
