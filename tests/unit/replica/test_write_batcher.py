@@ -67,7 +67,7 @@ async def test_write_after_a_pause_does_not_wait():
     assert recorder.delays[-1] == 0
 
 
-@pytest.mark.parametrize(("writer_count", "max_slowdown"), [(1, 1.01), (4, 1.6), (64, 1.6)])
+@pytest.mark.parametrize(("writer_count", "max_slowdown"), [(1, 1.02), (4, 1.6), (64, 1.6)])
 @run_in_virtual_time
 async def test_writers_that_wait_for_replies_never_wait_out_the_period(writer_count, max_slowdown):
     recorder, rng = Recorder(1.0), random.Random(0)

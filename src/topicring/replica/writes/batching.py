@@ -22,6 +22,8 @@ MAX_GAP_SAMPLES = 16
 MIN_PAUSE_DURATION = 1.0  # A longer gap may begin another stream, and discards the samples.
 # After this many writes that have overlapped no other, one writer is probably alone.
 MAX_LONE_WRITES = 8
+# Evenly spaced writers look the same. So a hold is tried this often, or if its period has doubled.
+LONE_PROBE_INTERVAL = 128
 _TIMER_RESOLUTION = 0.001
 
 
@@ -38,6 +40,7 @@ class WriteBatcher:
         self._gap_count = 0
         self._unfinished_count = 0  # The held writes, and the released ones that await a reply.
         self._lone_count = MAX_LONE_WRITES
+        self._last_period = 0.0  # Of the last hold.
 
     def hold_write(self, byte_count: int, period: float) -> asyncio.Future[None] | None:
         """Return a future that completes within `period`, or None if the write should not wait.
@@ -53,8 +56,10 @@ class WriteBatcher:
             if not self._waiters:
                 return None
             period = 0.0
-        elif not self._waiters and not self._should_begin_hold(period):
-            return None
+        elif not self._waiters:
+            if not self._should_begin_hold(period):
+                return None
+            self._last_period = period
         waiter = asyncio.get_running_loop().create_future()
         self._waiters.append(waiter)
         self._held_bytes += byte_count
@@ -88,11 +93,10 @@ class WriteBatcher:
             self._mean_gap += (gap - self._mean_gap) / self._gap_count
 
     def _should_begin_hold(self, period: float) -> bool:
-        return (
-            self._gap_count >= MIN_GAP_SAMPLES
-            and self._mean_gap * MIN_EXPECTED_WRITES < period
-            and self._lone_count < MAX_LONE_WRITES
-        )
+        if self._gap_count < MIN_GAP_SAMPLES or self._mean_gap * MIN_EXPECTED_WRITES >= period:
+            return False
+        is_probe = not self._lone_count % LONE_PROBE_INTERVAL or period > 2 * self._last_period
+        return is_probe or self._lone_count < MAX_LONE_WRITES
 
     def _arm_timer(self, now: float) -> None:
         """A later deadline moves no timer: that costs more than one needless wake-up."""
