@@ -1,6 +1,6 @@
 """What a replica needs from its peer's range map."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Sized
 from typing import Protocol
 
 from topicring.curve.interval import Interval
@@ -8,6 +8,9 @@ from topicring.model.ring import GroupId, RangeRecord
 
 
 class RecordLookup(Protocol):
+    @property
+    def routes(self) -> Sized: ...
+
     @property
     def is_complete(self) -> bool: ...
 
