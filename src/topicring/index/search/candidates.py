@@ -3,10 +3,16 @@
 import numpy as np
 
 from topicring.curve.jit import compile_kernel
-from topicring.index.search.codes import MAX_SCORE_LIMIT, Frame, Scores, compute_score_limit
+from topicring.index.search.codes import (
+    MAX_SCORE_LIMIT,
+    Frame,
+    Scores,
+    compute_score_limit,
+    score_leaves,
+)
 from topicring.index.search.distance import compute_distance, convert_to_euclidean, may_be_within
 from topicring.index.search.hits import offer_row
-from topicring.index.search.layout import LEAF_ROWS, find_lowest_bit
+from topicring.index.search.layout import LEAF_ROWS, STAGE_AXES, find_lowest_bit
 from topicring.index.search.state import CANDIDATE_BATCH_SIZE, MASK_BITS, SearchState, SegmentState
 from topicring.index.spans import to_int64
 
@@ -15,7 +21,7 @@ _ABORTED = -1.0  # A radius that prunes everything.
 
 
 @compile_kernel(forceinline=True)
-def count_scores(scores: Scores, score_count: int, limit: int) -> int:
+def _count_scores(scores: Scores, score_count: int, limit: int) -> int:
     """Return how many scores are at most `limit`. They are padded to whole masks."""
     count = np.int16(0)
     for index in range(-(-score_count // MASK_BITS) * MASK_BITS):
@@ -25,23 +31,30 @@ def count_scores(scores: Scores, score_count: int, limit: int) -> int:
 
 @compile_kernel()
 def add_candidates(
-    state: SearchState, segment: SegmentState, frame: Frame, leaf_count: int
+    state: SearchState, segment: SegmentState, frame: Frame, first_leaf: int, leaf_mask: int
 ) -> None:
-    """Add the scored rows of one block that pass the filter, and check any full batch.
+    """Add the rows of one block's leaves that pass the filter, and check any full batch.
 
     If many pass, the lowest scores are checked first, so that their radius rejects the others.
     """
     scratch = state.scratch[0]
     scores, leaves, candidates = scratch.scores, scratch.leaves, scratch.candidates
-    score_count, added_count, added_limit = leaf_count * LEAF_ROWS, 0, -MAX_SCORE_LIMIT
+    codes, norms, weights = segment.codes, segment.norms, scratch.weights
+    if len(state.query) <= STAGE_AXES:
+        count = score_leaves(codes, norms, 1, first_leaf, leaf_mask, frame, weights, leaves, scores)
+    else:
+        count = score_leaves(codes, norms, 2, first_leaf, leaf_mask, frame, weights, leaves, scores)
+    for lane in range(MASK_BITS):
+        scores[np.uint64(count * LEAF_ROWS + lane)] = MAX_SCORE_LIMIT + 1
+    score_count, added_count, added_limit = count * LEAF_ROWS, 0, -MAX_SCORE_LIMIT
     batch_size = len(state.hits) + CANDIDATE_BATCH_SIZE
     while True:
         radius = convert_to_euclidean(state.radius, state.is_cosine)
         limit = compute_score_limit(radius, frame)
-        low, cut, cut_count = added_limit, limit, count_scores(scores, score_count, limit)
+        low, cut, cut_count = added_limit, limit, _count_scores(scores, score_count, limit)
         while cut_count > added_count + batch_size and low + 1 < cut:
             middle = (low + cut) >> 1
-            middle_count = count_scores(scores, score_count, middle)
+            middle_count = _count_scores(scores, score_count, middle)
             if middle_count < added_count + batch_size - CANDIDATE_BATCH_SIZE:
                 low = middle
             else:

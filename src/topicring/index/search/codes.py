@@ -13,7 +13,7 @@ Rounding errors thus scale with the box and not with its distance, so the filter
 near-duplicates that are far from q.
 
 s keeps every score within _MAX_SCORE. Partial sums may wrap around, but the total cannot. An axis's
-*weight* is 2 s offset step, rounded; that changes a score by at most 7.5 times the rounding. Norms
+*weight* is 2 s offset step, rounded; that changes a score by at most 7.5 / 2. Norms
 are rounded down, and the constant term up by at most 1/2. `Frame.slack` is the sum of these.
 Float64 errors are either relative to a squared distance, which _SQUARE_MARGIN covers, or to the
 box, which `error` does.
@@ -57,7 +57,7 @@ class Frame(NamedTuple):
     slack: float
     error: float
     constant: int  # -7.5 times the sum of the weights.
-    norm_factor: int  # 256 s times the unit of the norms.
+    norm_factor: int  # 2 s times the unit of the norms.
 
 
 @compile_kernel(forceinline=True)
@@ -89,9 +89,9 @@ def compute_frame(
     block_count: int,
     units: tuple[float, float],
     slopes: NDArray[np.float64],
-    factors: Scores,
+    weights: Scores,
 ) -> Frame:
-    """Fill one block's `factors`. `units` are its error, and the unit of its norms."""
+    """Fill one block's `weights`. `units` are its error, and the unit of its norms."""
     square_offset = total = 0.0
     for axis in range(len(query)):
         side = first_side + 2 * axis * block_count
@@ -102,16 +102,12 @@ def compute_frame(
         square_offset += offset * offset
         total += abs(slopes[axis])
     scale = _MAX_SCORE / max(7.5 * total + MAX_NORM_LEVEL * units[1], _MIN_STEP * _MIN_STEP)
-    rounding, weight_sum, weight = 0.0, 0, 0
+    weight_sum = np.int16(0)
     for axis in range(len(query)):
-        previous, rounded = weight if axis % WORD_AXES else 0, np.rint(slopes[axis] * scale)
-        weight = int(rounded)
-        # A shifted word still holds the higher codes. The next factor cancels them, without masks.
-        factors[axis] = weight - _CELL_COUNT * previous
-        rounding += abs(slopes[axis] * scale - rounded)
-        weight_sum += weight
-    constant, norm_factor = -(15 * weight_sum >> 1), int(256 * scale * units[1])
-    return Frame(square_offset, scale, 7.5 * rounding + 1, units[0], constant, norm_factor)
+        weights[axis] = np.int32(np.rint(slopes[axis] * scale))
+        weight_sum = np.int16(weight_sum + weights[axis])
+    constant, norm_factor = -(15 * to_int64(weight_sum) >> 1), int(2 * scale * units[1])
+    return Frame(square_offset, scale, 3.75 * len(query) + 1, units[0], constant, norm_factor)
 
 
 @compile_kernel(forceinline=True)
@@ -124,6 +120,32 @@ def compute_score_limit(radius: float, frame: Frame) -> int:
 
 
 @compile_kernel(forceinline=True)
+def filter_leaves(
+    codes: Words,
+    norms: NDArray[np.uint8],
+    stage_count: int,
+    first_leaf: int,
+    mask: int,
+    frame: Frame,
+    weights: Scores,
+    limit: int,
+) -> int:
+    """Return the mask of those of a block's leaves in `mask` that have a score of at most `limit`.
+
+    `stage_count` must be a literal 1 or 2: LLVM vectorizes the loop over a leaf's rows only if its
+    body has no loop and no branch.
+    """
+    factors, kept_mask = _load_factors(weights), 0
+    while mask:
+        index, mask, lowest = find_lowest_bit(mask), mask & mask - 1, np.int16(MAX_SCORE_LIMIT)
+        for lane in range(LEAF_ROWS):
+            score = _score_row(codes, norms, stage_count, first_leaf + index, lane, frame, factors)
+            lowest = min(lowest, score)
+        kept_mask |= int(lowest <= limit) << index
+    return kept_mask
+
+
+@compile_kernel(forceinline=True)
 def score_leaves(
     codes: Words,
     norms: NDArray[np.uint8],
@@ -131,26 +153,16 @@ def score_leaves(
     first_leaf: int,
     mask: int,
     frame: Frame,
-    factors: Scores,
+    weights: Scores,
     leaves: NDArray[np.uint32],
     scores: Scores,
 ) -> int:
-    """Score the rows of one block's leaves in `mask`. List those in `leaves`; return their count.
-
-    `stage_count` must be a literal 1 or 2: LLVM vectorizes the loop over a leaf's rows only if its
-    body has no loop and no branch.
-    """
-    constant, norm_factor, count = np.int16(frame.constant), np.uint16(frame.norm_factor), 0
-    first_factors = _load_stage_factors(factors, to_int64(0))
-    second_factors = _load_stage_factors(factors, to_int64(STAGE_AXES))
+    """Like `filter_leaves`, but fill `scores`. List the leaves in `leaves`; return their count."""
+    factors, count = _load_factors(weights), 0
     while mask:
         leaf, mask = first_leaf + find_lowest_bit(mask), mask & mask - 1
         for lane in range(LEAF_ROWS):
-            word = leaf * stage_count * STAGE_WORDS + lane
-            score = constant + _score_norm(norms[np.uint64(leaf * LEAF_ROWS + lane)], norm_factor)
-            score += _score_stage(codes, word, first_factors)
-            if stage_count == 2:
-                score += _score_stage(codes, word + STAGE_WORDS, second_factors)
+            score = _score_row(codes, norms, stage_count, leaf, lane, frame, factors)
             scores[np.uint64(count * LEAF_ROWS + lane)] = score
         leaves[np.uint64(count)] = leaf
         count += 1
@@ -158,20 +170,47 @@ def score_leaves(
 
 
 @compile_kernel(forceinline=True)
-def _load_stage_factors(factors: Scores, first: int) -> Any:
-    """Return the factors of STAGE_AXES axes as tuples, which LLVM keeps in registers."""
+def _score_row(
+    codes: Words,
+    norms: NDArray[np.uint8],
+    stage_count: int,
+    leaf: int,
+    lane: int,
+    frame: Frame,
+    factors: Any,
+) -> np.int16:
+    word, level = leaf * stage_count * STAGE_WORDS + lane, norms[np.uint64(leaf * LEAF_ROWS + lane)]
+    score = frame.constant + _score_norm(level, np.uint16(frame.norm_factor))
+    score += _score_stage(codes, word, factors[0])
+    if stage_count == 2:
+        score += _score_stage(codes, word + STAGE_WORDS, factors[1])
+    return np.int16(score)
+
+
+@compile_kernel(forceinline=True)
+def _load_factors(weights: Scores) -> Any:
+    """Return the factors of both stages as tuples, which LLVM keeps in registers."""
+    first = _load_stage_factors(weights, to_int64(0))
+    return first, _load_stage_factors(weights, to_int64(STAGE_AXES))
+
+
+@compile_kernel(forceinline=True)
+def _load_stage_factors(weights: Scores, first: int) -> Any:
     return (
-        _load_word_factors(factors, first),
-        _load_word_factors(factors, first + WORD_AXES),
-        _load_word_factors(factors, first + 2 * WORD_AXES),
-        _load_word_factors(factors, first + 3 * WORD_AXES),
+        _load_word_factors(weights, first),
+        _load_word_factors(weights, first + WORD_AXES),
+        _load_word_factors(weights, first + 2 * WORD_AXES),
+        _load_word_factors(weights, first + 3 * WORD_AXES),
     )
 
 
 @compile_kernel(forceinline=True)
-def _load_word_factors(factors: Scores, first: int) -> Any:
-    a, b = factors[np.uint64(first)], factors[np.uint64(first + 1)]
-    return a, b, factors[np.uint64(first + 2)], factors[np.uint64(first + 3)]
+def _load_word_factors(weights: Scores, first: int) -> Any:
+    """A shifted word still holds the higher codes. The next factor cancels them, without masks."""
+    a, b = weights[np.uint64(first)], weights[np.uint64(first + 1)]
+    c, d = weights[np.uint64(first + 2)], weights[np.uint64(first + 3)]
+    cells = _CELL_COUNT
+    return a, np.int16(b - cells * a), np.int16(c - cells * b), np.int16(d - cells * c)
 
 
 @compile_kernel(forceinline=True)
@@ -192,4 +231,4 @@ def _score_word(word: np.uint16, factors: Any) -> np.int16:
 
 @compile_kernel(forceinline=True)
 def _score_norm(level: np.uint8, norm_factor: np.uint16) -> np.int16:
-    return np.int16(np.uint32(np.uint16(level << 8) * norm_factor) >> np.uint32(16))
+    return np.int16(np.uint16(level * norm_factor) >> 1)

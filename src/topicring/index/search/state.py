@@ -34,12 +34,14 @@ _SCRATCH_DTYPE = np.dtype(
         ("sort_keys", np.int32, BRANCH_BLOCKS),
         ("siblings", np.int64, BRANCH_BLOCKS),  # Its blocks, in the order of their visits.
         ("masks", np.int64, BRANCH_BLOCKS),  # Each block's columns, and later its leaves.
+        ("scales", np.float32, BRANCH_BLOCKS),
         # Of the current block.
-        ("squares", np.float32, BLOCK_LEAVES),
+        ("squares", np.uint16, BLOCK_LEAVES),
         ("slopes", np.float64, MAX_SHORT_DIMENSIONS),
-        ("factors", np.int16, MAX_SHORT_DIMENSIONS),
+        ("weights", np.int16, MAX_SHORT_DIMENSIONS),
         ("leaves", np.uint32, BLOCK_LEAVES),  # Those that were scored.
         ("scores", np.int16, BLOCK_ROWS + MASK_BITS),
+        ("terms", np.uint32, 2 * MAX_SHORT_DIMENSIONS * BRANCH_BLOCKS),  # Of the current branch.
         ("candidates", np.uint32, BLOCK_ROWS + CANDIDATE_BATCH_SIZE),
     ],
     align=True,

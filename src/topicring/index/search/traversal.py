@@ -12,24 +12,14 @@ from numpy.typing import NDArray
 from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import compile_kernel
 from topicring.index.keys import find_boundary_row
-from topicring.index.search.candidates import (
-    add_candidates,
-    check_listed_rows,
-    check_positions,
-    count_scores,
-)
-from topicring.index.search.codes import (
-    MAX_SCORE_LIMIT,
-    compute_frame,
-    compute_score_limit,
-    score_leaves,
-)
+from topicring.index.search.candidates import add_candidates, check_listed_rows, check_positions
+from topicring.index.search.codes import compute_frame, compute_score_limit, filter_leaves
 from topicring.index.search.distance import (
     compute_box_distances,
     convert_to_euclidean,
     decode_query,
 )
-from topicring.index.search.edges import choose_columns, select_leaves
+from topicring.index.search.edges import choose_columns, scale_columns, select_leaves
 from topicring.index.search.hits import can_improve, sort_hits
 from topicring.index.search.layout import (
     BLOCK_LEAVES,
@@ -43,7 +33,7 @@ from topicring.index.search.layout import (
     find_sibling_boxes,
     sum_words,
 )
-from topicring.index.search.state import HIT_DTYPE, MASK_BITS, SearchState, SegmentState
+from topicring.index.search.state import HIT_DTYPE, SearchState, SegmentState
 
 _SEGMENT_WORK = 100
 # A *round* of blocks shares its cache misses, but selects all its leaves with the same radius.
@@ -84,7 +74,7 @@ def find_nearest_rows(
         if distance > state.radius:
             break
         segment, branch = state.segments[branches[nearest] >> 32], branches[nearest] & 0xFFFFFFFF
-        if _can_node_improve(state, segment, branch, distance):
+        if _can_span_improve(state, segment, branch, distance):
             _search_branch(state, segment, branch)
     if not state.hit_count or state.work > max_work:
         return None
@@ -126,21 +116,14 @@ def _read_prefix(boundary: bytes) -> np.uint64:
     return prefix
 
 
-@compile_kernel(forceinline=True)
-def _can_node_improve(
-    state: SearchState, segment: SegmentState, node: int, distance: float
-) -> bool:
-    """Return whether a node at `distance` may hold a row that enters the hits."""
-    if distance != state.radius and segment.stop_row - segment.start_row == segment.row_count:
-        return distance < state.radius
-    return _can_span_improve(state, segment, node, distance)
-
-
 @compile_kernel()
 def _can_span_improve(
     state: SearchState, segment: SegmentState, node: int, distance: float
 ) -> bool:
-    """Also compare the node's lowest row, so that identical vectors are not all checked."""
+    """Return whether a node at `distance` may hold a row that enters the hits.
+
+    This compares the node's lowest row too, so that identical vectors are not all checked.
+    """
     spans = segment.row_spans
     first_row = max(spans[2 * node], segment.start_row)
     last_row = min(spans[2 * node + 1], segment.stop_row - 1)
@@ -159,12 +142,14 @@ def _search_branch(state: SearchState, segment: SegmentState, branch: int) -> No
     compute_box_distances(query, boxes, first_side, block_count, state.is_cosine, distances)
     count = _sort_blocks(distances, block_count, state.radius, scratch.sort_keys, scratch.siblings)
     if count:
-        choose_columns(query, boxes, first_side, block_count, scratch.masks)
+        choose_columns(query, boxes, first_side, block_count, scratch.masks, scratch.scales)
+        scale_columns(query, boxes, first_side, block_count, scratch.scales, scratch.terms)
     first = 0
     while first < count:
         stop = min(first + state.round_blocks, count)
         state.round_blocks = min(state.round_blocks * _ROUND_GROWTH, BRANCH_BLOCKS)
-        stop_selected = _select_round_leaves(state, segment, branch, first, stop)
+        stop_kept = _keep_round_blocks(state, segment, first_node, first, stop)
+        stop_selected = _select_round_leaves(state, segment, branch, first, stop_kept)
         _score_round_rows(state, segment, branch, first, stop_selected)
         first = stop
 
@@ -192,6 +177,24 @@ def _sort_blocks(
 
 
 @compile_kernel(forceinline=True)
+def _keep_round_blocks(
+    state: SearchState, segment: SegmentState, first_node: int, first: int, stop: int
+) -> int:
+    """Move those of `siblings[first:stop]` that can improve the hits to the front."""
+    scratch = state.scratch[0]
+    siblings, distances, kept = scratch.siblings, scratch.block_distances, first
+    radius, is_whole = state.radius, segment.stop_row - segment.start_row == segment.row_count
+    for rank in range(first, stop):
+        siblings[np.uint64(kept)] = sibling = siblings[np.uint64(rank)]
+        distance = distances[np.uint64(sibling)]
+        if is_whole and distance != radius:
+            kept += distance < radius
+        else:
+            kept += _can_span_improve(state, segment, first_node + sibling, distance)
+    return kept
+
+
+@compile_kernel(forceinline=True)
 def _select_round_leaves(
     state: SearchState, segment: SegmentState, branch: int, first: int, stop: int
 ) -> int:
@@ -200,33 +203,23 @@ def _select_round_leaves(
     Move the blocks that have any to the front, and return the end of those.
     """
     scratch = state.scratch[0]
-    query, boxes, siblings, masks = state.query, segment.boxes, scratch.siblings, scratch.masks
-    first_node, block_count = find_sibling_boxes(segment.row_count, branch)
-    edges, block_edges, distances = (
-        segment.edges,
-        2 * len(query) * BLOCK_LEAVES,
-        scratch.block_distances,
-    )
-    kept, sink = first, 0
+    siblings, masks, scales, terms = scratch.siblings, scratch.masks, scratch.scales, scratch.terms
+    edges, block_edges = segment.edges, 2 * len(state.query) * BLOCK_LEAVES
+    row_count, kept, sink = segment.row_count, first, 0
     for rank in range(first, stop):
         sibling = siblings[np.uint64(rank)]
-        if _can_node_improve(state, segment, first_node + sibling, distances[np.uint64(sibling)]):
-            siblings[np.uint64(kept)], columns = sibling, masks[np.uint64(sibling)]
-            kept += 1
-            first_edge = (branch * BRANCH_BLOCKS + sibling) * block_edges
-            while columns:
-                index = first_edge + find_lowest_bit(columns) * BLOCK_LEAVES
-                sink, columns = 3 * sink + edges[np.uint64(index)], columns & columns - 1
-    stop, kept = kept, first
+        columns = masks[np.uint64(sibling)]
+        first_edge = (branch * BRANCH_BLOCKS + sibling) * block_edges
+        while columns:
+            index = first_edge + find_lowest_bit(columns) * BLOCK_LEAVES
+            sink, columns = 3 * sink + edges[np.uint64(index)], columns & columns - 1
     radius, squares = convert_to_euclidean(state.radius, state.is_cosine), scratch.squares
     for rank in range(first, stop):
         sibling = siblings[np.uint64(rank)]
-        block, first_side = branch * BRANCH_BLOCKS + sibling, 2 * len(query) * first_node + sibling
-        columns, first_edge = masks[np.uint64(sibling)], block * block_edges
-        mask = select_leaves(
-            query, boxes, first_side, block_count, edges, first_edge, columns, radius, squares
-        )
-        leaf_count = -(-segment.row_count // LEAF_ROWS) - block * BLOCK_LEAVES
+        block, columns = branch * BRANCH_BLOCKS + sibling, masks[np.uint64(sibling)]
+        first_edge, scaled_radius = block * block_edges, radius * scales[np.uint64(sibling)]
+        mask = select_leaves(edges, first_edge, columns, terms, sibling, scaled_radius, squares)
+        leaf_count = -(-row_count // LEAF_ROWS) - block * BLOCK_LEAVES
         if leaf_count < BLOCK_LEAVES:
             mask &= (1 << leaf_count) - 1
         siblings[np.uint64(kept)], masks[np.uint64(sibling)] = sibling, mask
@@ -241,12 +234,7 @@ def _score_round_rows(
 ) -> None:
     """Score the selected leaves of `siblings[first:stop]`, and check the rows that pass."""
     scratch, query, boxes = state.scratch[0], state.query, segment.boxes
-    siblings, masks, leaves, scores = (
-        scratch.siblings,
-        scratch.masks,
-        scratch.leaves,
-        scratch.scores,
-    )
+    siblings, masks, weights = scratch.siblings, scratch.masks, scratch.weights
     first_node, block_count = find_sibling_boxes(segment.row_count, branch)
     codes, norms, units = segment.codes, segment.norms, segment.units
     leaf_words, sink = count_leaf_words(len(query)), 0
@@ -259,27 +247,23 @@ def _score_round_rows(
     for rank in range(first, stop):
         sibling = siblings[np.uint64(rank)]
         distance = scratch.block_distances[np.uint64(sibling)]
-        if not _can_node_improve(state, segment, first_node + sibling, distance):
+        if distance >= state.radius and not _can_span_improve(
+            state, segment, first_node + sibling, distance
+        ):
             continue
         block, first_side = branch * BRANCH_BLOCKS + sibling, 2 * len(query) * first_node + sibling
         block_units = units[np.uint64(2 * block)], units[np.uint64(2 * block + 1)]
         frame = compute_frame(
-            query, boxes, first_side, block_count, block_units, scratch.slopes, scratch.factors
+            query, boxes, first_side, block_count, block_units, scratch.slopes, weights
         )
-        first_leaf, mask, factors = block * BLOCK_LEAVES, masks[np.uint64(sibling)], scratch.factors
-        if leaf_words == STAGE_WORDS:
-            leaf_count = score_leaves(
-                codes, norms, 1, first_leaf, mask, frame, factors, leaves, scores
-            )
-        else:
-            leaf_count = score_leaves(
-                codes, norms, 2, first_leaf, mask, frame, factors, leaves, scores
-            )
-        for lane in range(MASK_BITS):
-            scores[np.uint64(leaf_count * LEAF_ROWS + lane)] = MAX_SCORE_LIMIT + 1
+        first_leaf, mask = block * BLOCK_LEAVES, masks[np.uint64(sibling)]
         limit = compute_score_limit(convert_to_euclidean(state.radius, state.is_cosine), frame)
-        if count_scores(scores, leaf_count * LEAF_ROWS, limit):
-            add_candidates(state, segment, frame, leaf_count)
+        if leaf_words == STAGE_WORDS:
+            mask = filter_leaves(codes, norms, 1, first_leaf, mask, frame, weights, limit)
+        else:
+            mask = filter_leaves(codes, norms, 2, first_leaf, mask, frame, weights, limit)
+        if mask:
+            add_candidates(state, segment, frame, first_leaf, mask)
     if state.candidate_count:
         check_positions(state, segment)
 
