@@ -17,14 +17,20 @@ from topicring.index.columns import (
     HotArrays,
     KeyWords,
 )
-from topicring.index.compression import SAMPLE_BYTES, Dictionary, choose_dictionary
-from topicring.index.keys import HASH_MULTIPLIER, hash_key
+from topicring.index.compression import (
+    HOLDOUT_STEP,
+    MIN_COMPRESSED_BYTES,
+    SAMPLE_BYTES,
+    Dictionary,
+    train_dictionary,
+)
 from topicring.index.memory import allocate_memory
 from topicring.index.records import (
     RECORD_HEADER_BYTES,
     RecordColumns,
     choose_templates,
     encode_records,
+    find_publisher_end,
     find_source_field,
     find_template_rows,
     hash_bytes,
@@ -32,6 +38,7 @@ from topicring.index.records import (
 )
 from topicring.index.row_selection import Part, RowSelection, compute_digests
 from topicring.index.rows import BLOOM_ROWS_PER_WORD, fill_bloom_filter
+from topicring.index.sealing import compute_checksums, find_frame, read_trailer, seal_batch
 from topicring.index.search.structure import build_structure
 from topicring.index.segment import (
     ColdPart,
@@ -43,7 +50,6 @@ from topicring.index.segment import (
 from topicring.index.segment_file import PAYLOAD_BLOCK_BYTES, finish_segment_file
 from topicring.index.spans import (
     Bytes,
-    Offsets,
     Spans,
     compute_offsets,
     copy_bytes,
@@ -56,8 +62,6 @@ from topicring.storage.files import FileStore
 
 # A segment with a larger cold part is written to a file as it is built, if there is a store.
 MAX_RESIDENT_BYTES = 8 << 20
-# Smaller segments are soon merged again, and their share of a large table is small.
-MIN_COMPRESSED_BYTES = 32 << 20
 _CHUNK_BYTES = 2 << 20  # Of payloads that a merge holds at a time.
 
 
@@ -88,11 +92,6 @@ class _RecordWriter:
         self._store = store
         self._byte_count = 0
 
-    def write_payloads(self, payloads: Spans) -> None:
-        if len(payloads.lengths):
-            dictionary = self.dictionary
-            self.write_records(dictionary.compress_payloads(payloads) if dictionary else payloads)
-
     def write_records(self, records: Spans) -> None:
         self.parts.append(data := records.concatenate())
         self.lengths.append(records.lengths)
@@ -113,16 +112,20 @@ def build_segment(
     bounds: tuple[float, float],
     rotation: Rotation | None,
     store: FileStore | None = None,
+    dictionary: Dictionary | None = None,
 ) -> Segment:
-    """Return the segment of non-empty `batches`, whose keys ascend. It blocks on `store`."""
-    described: Iterator[tuple[_BatchData, Spans]] = (_describe_batch(b, bounds) for b in batches)
-    dictionary = None
-    if store is not None:
-        dictionary, described = _choose_stream_dictionary(described)
+    """Return the segment of non-empty `batches`, whose keys ascend. It blocks on `store`.
+
+    Their sealed payloads, if any, use `dictionary`.
+    """
+    if store is not None and dictionary is None:
+        dictionary, batches = _choose_stream_dictionary(iter(batches))
     writer, parts = _RecordWriter(store, dictionary), []
-    for part, cold_payloads in described:
+    for batch in batches:
+        part, cold_records = _describe_batch(batch, bounds, dictionary)
         parts.append(part)
-        writer.write_payloads(cold_payloads)
+        if len(cold_records.lengths):
+            writer.write_records(cold_records)
     row_count, dimensions = sum(len(part[0]) for part in parts), parts[0][1].shape[1]
     structure, keys, vectors = _allocate_rows(row_count, dimensions)
     columns = list(zip(*parts, strict=True))
@@ -140,15 +143,14 @@ def merge_segments(
 ) -> Segment:
     """Return a segment of the selected rows, all marked as deleted. This may block.
 
-    If it is compressed, it uses the first of `dictionaries` that suits it.
+    It uses the first of `dictionaries` that suits it, or simply the first if it is small.
     """
     payload_lengths = selection.gather_column("payload_lengths")
     cold = selection.take(np.flatnonzero(payload_lengths > MAX_INLINE_BYTES))
     offsets = compute_offsets(payload_lengths[payload_lengths > MAX_INLINE_BYTES])
-    dictionary = None
+    dictionary = dictionaries[0] if dictionaries and len(cold) else None
     if store is not None and offsets[-1] >= MIN_COMPRESSED_BYTES:
-        sample = cold.take(np.arange(0, len(cold), 1 + offsets[-1] // SAMPLE_BYTES))
-        dictionary = choose_dictionary(sample.read_payloads(), dictionaries)
+        dictionary = choose_dictionary(cold, dictionaries)
     writer = _RecordWriter(store, dictionary)
     cuts = np.unique(offsets.searchsorted([*range(0, offsets[-1], _CHUNK_BYTES), offsets[-1]]))
     for start, stop in itertools.pairwise(cuts.tolist()):
@@ -165,6 +167,21 @@ def merge_segments(
         cold.gather_cold_digests(),
     )
     return _finish_segment(rows, records, structure, selection.parts[0][0].rotation, writer)
+
+
+def choose_dictionary(rows: RowSelection, candidates: Sequence[Dictionary]) -> Dictionary | None:
+    """Return the first candidate that suits the cold payloads of `rows`, or else a new dictionary.
+
+    Return None if they are too few to train one. This blocks.
+    """
+    lengths = rows.gather_column("payload_lengths")
+    indices = np.flatnonzero(lengths > MAX_INLINE_BYTES)
+    sample = rows.take(indices[:: 1 + int(lengths[indices].sum()) // SAMPLE_BYTES])
+    if candidates and len(sample):
+        holdout = sample.take(np.arange(0, len(sample), HOLDOUT_STEP)).read_payloads()
+        if suitable := next((each for each in candidates if each.suits_payloads(holdout)), None):
+            return suitable
+    return train_dictionary(sample.read_payloads())
 
 
 def _encode_heads(
@@ -239,22 +256,25 @@ def _read_records(rows: RowSelection, dictionary: Dictionary | None) -> Spans:
 
 
 def _choose_stream_dictionary(
-    described: Iterator[tuple[_BatchData, Spans]],
-) -> tuple[Dictionary | None, Iterator[tuple[_BatchData, Spans]]]:
-    """Read ahead until compression is due. Also return an iterator over all of `described`."""
+    batches: Iterator[DescriptorBatch],
+) -> tuple[Dictionary | None, Iterator[DescriptorBatch]]:
+    """Read ahead until compression is due. Also return an iterator over all of `batches`."""
     head, byte_count, dictionary = [], 0, None
-    for part, payloads in described:
-        head.append((part, Spans.from_lengths(payloads.concatenate(), payloads.lengths)))
-        byte_count += len(head[-1][1].data)
+    for batch in batches:
+        starts, lengths = batch.offsets[:-1].astype(np.int64), np.diff(batch.offsets)
+        is_cold = lengths > MAX_INLINE_BYTES
+        cold_lengths = lengths[is_cold].astype(np.int64)
+        head.append((batch, Spans(view_read_only(batch.payloads), starts[is_cold], cold_lengths)))
+        byte_count += int(cold_lengths.sum())
         if byte_count >= MIN_COMPRESSED_BYTES:
             step = 1 + byte_count // SAMPLE_BYTES
             samples = [payloads.slice(step) for _, payloads in head]
             data = np.concatenate([sample.concatenate() for sample in samples])
             lengths = np.concatenate([sample.lengths for sample in samples])
-            dictionary = choose_dictionary(Spans.from_lengths(data, lengths), ())
+            dictionary = train_dictionary(Spans.from_lengths(data, lengths))
             break
     head.reverse()
-    return dictionary, itertools.chain((head.pop() for _ in range(len(head))), described)
+    return dictionary, itertools.chain((head.pop()[0] for _ in range(len(head))), batches)
 
 
 def _allocate_rows(row_count: int, dimensions: int) -> tuple[Bytes, KeyWords, Vectors]:
@@ -318,15 +338,18 @@ def _order_by_source(source_hashes: NDArray[np.uint32]) -> NDArray[np.uint32]:
 
 
 def _describe_batch(
-    batch: DescriptorBatch, bounds: tuple[float, float]
+    batch: DescriptorBatch, bounds: tuple[float, float], dictionary: Dictionary | None
 ) -> tuple[_BatchData, Spans]:
-    """Return the rows of `batch`, and their cold payloads."""
+    """Return the rows of `batch`, and the records of their cold payloads."""
+    if dictionary is not None:
+        batch = seal_batch(batch, dictionary)
     keys, vectors = batch.keys.view(np.uint64), batch.vectors
-    payloads = np.frombuffer(batch.payloads, np.uint8)
-    columns = _describe_rows(keys, vectors, batch.offsets, payloads, bounds)
-    cold_payloads = Spans(payloads, *columns[6:])
-    digests = compute_digests(cold_payloads)
-    return (keys, vectors, *columns[:4], digests, *columns[4:6]), cold_payloads
+    payloads, is_sealed = np.frombuffer(batch.payloads, np.uint8), dictionary is not None
+    columns = _describe_rows(keys, vectors, batch.offsets, payloads, bounds, is_sealed)
+    records = Spans(payloads, *columns[7:])
+    if not is_sealed and len(records.starts):
+        columns[4][:] = compute_digests(records)
+    return (keys, vectors, *columns[:7]), records
 
 
 @compile_kernel(nogil=True)
@@ -336,73 +359,50 @@ def _describe_rows(
     offsets: NDArray[np.uint32],
     payloads: Bytes,
     bounds: tuple[float, float],
-) -> tuple[
-    Bytes,
-    NDArray[np.uint32],
-    NDArray[np.uint32],
-    NDArray[np.uint16],
-    Bytes,
-    Bytes,
-    Offsets,
-    Offsets,
-]:
-    """Return the columns from `states` to `payload_lengths`, the heads, and the cold spans."""
+    is_sealed: bool,
+) -> tuple[NDArray[Any], ...]:
+    """Return `_BatchData` from `states` on, and the starts and lengths of the cold records.
+
+    The cold digests are set only if the batch `is_sealed`.
+    """
     row_count = len(keys)
     states, head_lengths = np.empty(row_count, np.uint8), np.empty(row_count, np.uint8)
     source_hashes, lengths = np.empty(row_count, np.uint32), np.empty(row_count, np.uint16)
+    checksums, digests = np.empty(row_count, np.uint32), np.empty(row_count, np.uint64)
     cold_starts, cold_lengths = np.empty(row_count, np.int64), np.empty(row_count, np.int64)
-    head_bytes = cold_count = 0
+    plain_rows, plain_starts = np.empty(row_count, np.int64), np.empty(row_count, np.int64)
+    plain_lengths = np.empty(row_count, np.int64)
+    head_bytes = cold_count = plain_count = 0
     for row in range(row_count):
         is_inside = True
         for axis in range(vectors.shape[1]):
             is_inside &= (bounds[0] <= vectors[row, axis]) & (vectors[row, axis] <= bounds[1])
         states[row] = INSIDE_BOUNDS if is_inside else OUTSIDE_BOUNDS
         start, stop = to_int64(offsets[row]), to_int64(offsets[row + 1])
-        source_start, source_stop = find_source_field(payloads, start, stop)
-        source_hashes[row] = hash_bytes(payloads, source_start, source_stop)
-        lengths[row] = stop - start
-        if stop - start > MAX_INLINE_BYTES:
-            cold_starts[cold_count], cold_lengths[cold_count] = start, stop - start
+        record_start, record_length = find_frame(payloads, start, stop) if is_sealed else (0, 0)
+        if record_length:
+            trailer = read_trailer(payloads, stop)
+            source_hashes[row], checksums[row], lengths[row], digests[cold_count] = trailer
+        else:
+            source_start, source_stop = find_source_field(payloads, start, stop)
+            source_hashes[row] = hash_bytes(payloads, source_start, source_stop)
+            record_start, record_length = start, stop - start
+            plain_rows[plain_count], plain_starts[plain_count] = row, start
+            lengths[row] = plain_lengths[plain_count] = record_length
+            plain_count += 1
+        if lengths[row] > MAX_INLINE_BYTES:
+            cold_starts[cold_count], cold_lengths[cold_count] = record_start, record_length
             cold_count += 1
-            stop = source_start
+            stop = find_publisher_end(payloads, start, stop)
         head_lengths[row] = stop - start
         head_bytes += stop - start
     heads, head_bytes = np.empty(head_bytes, np.uint8), 0
     for row in range(row_count):
         start = to_int64(offsets[row])
         head_bytes = copy_bytes(payloads, start, start + head_lengths[row], heads, head_bytes)
-    checksums = _compute_checksums(keys, offsets, payloads)
-    cold_spans = cold_starts[:cold_count], cold_lengths[:cold_count]
-    return states, checksums, source_hashes, lengths, head_lengths, heads, *cold_spans
-
-
-@compile_kernel()
-def _compute_checksums(
-    keys: KeyWords, offsets: NDArray[np.uint32], payloads: Bytes
-) -> NDArray[np.uint32]:
-    """Return each row's term of a handoff's Seal, which release 0.5 computes in the same way.
-
-    Each byte waits for the previous one's multiplication, so four rows advance together.
-    """
-    states, positions = np.empty(len(keys), np.uint64), offsets[:-1].astype(np.uint64)
-    for row in range(len(keys)):
-        states[row] = hash_key(keys, row)
-    for row in range(0, len(keys) - 3, 4):
-        a, b, c, d = states[row], states[row + 1], states[row + 2], states[row + 3]
-        i, j, k, m = positions[row], positions[row + 1], positions[row + 2], positions[row + 3]
-        count = min(j - i, k - j, m - k, np.uint64(offsets[row + 4]) - m)
-        for step in range(count):
-            a = (a ^ payloads[i + np.uint64(step)]) * HASH_MULTIPLIER
-            b = (b ^ payloads[j + np.uint64(step)]) * HASH_MULTIPLIER
-            c = (c ^ payloads[k + np.uint64(step)]) * HASH_MULTIPLIER
-            d = (d ^ payloads[m + np.uint64(step)]) * HASH_MULTIPLIER
-        states[row], states[row + 1], states[row + 2], states[row + 3] = a, b, c, d
-        for lane in range(4):
-            positions[row + lane] += count
-    checksums = np.empty(len(keys), np.uint32)
-    for row in range(len(keys)):
-        state = states[row]
-        for offset in range(to_int64(positions[row]), to_int64(offsets[row + 1])):
-            state = (state ^ payloads[np.uint64(offset)]) * HASH_MULTIPLIER
-        checksums[row] = state >> np.uint64(32)
-    return checksums
+    plain_rows = plain_rows[:plain_count]
+    plain_checksums = compute_checksums(keys, plain_rows, payloads, plain_starts, plain_lengths)
+    for index in range(plain_count):
+        checksums[plain_rows[index]] = plain_checksums[index]
+    columns = states, checksums, source_hashes, lengths, digests[:cold_count], head_lengths, heads
+    return *columns, cold_starts[:cold_count], cold_lengths[:cold_count]

@@ -13,6 +13,7 @@ from topicring.curve.interval import KEY_BYTES, KEY_SPACE
 from topicring.index.building import build_segment
 from topicring.index.columns import MAX_INLINE_BYTES
 from topicring.index.compaction import Compaction
+from topicring.index.compression import Dictionary
 from topicring.index.field_index import find_candidates, select_rows
 from topicring.index.filtered_search import append_matches
 from topicring.index.hits import NO_HITS, encode_hits
@@ -47,12 +48,12 @@ def warm_up_kernels(manifest: Manifest) -> None:
     table.capture().count_publishers()
 
 
-def _build_example(key_byte: int = 0) -> Segment:
+def _build_example(key_byte: int = 0, dictionary: Dictionary | None = None) -> Segment:
     metadata = encode_metadata({"title": "x" * MAX_INLINE_BYTES})
     payload = encode_payload("publisher", "source", metadata)
     offsets = np.array([0, len(payload)], np.uint32).tobytes()
     batch = DescriptorBatch(1, bytes([key_byte]) * KEY_BYTES, bytes(4), offsets, payload)
-    return build_segment([batch], (0.0, 1.0), None)
+    return build_segment([batch], (0.0, 1.0), None, None, dictionary)
 
 
 def _warm_up_hits() -> None:
@@ -61,7 +62,8 @@ def _warm_up_hits() -> None:
 
 
 def _warm_up_merges() -> None:
-    compaction = Compaction(MergePlan([_build_example(0), _build_example(1)]))
+    dictionary = Dictionary(bytes(64), 1.0)
+    compaction = Compaction(MergePlan([_build_example(0), _build_example(1, dictionary)]))
     compaction.sources[0].find_live_interval()
     compaction.run()
     compaction.move_rows()

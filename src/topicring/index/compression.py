@@ -11,9 +11,11 @@ import zstandard
 from topicring.index.spans import Offsets, Spans
 
 DICTIONARY_BYTES = 32 << 10  # 112 KiB compressed no better.
+# Of a table's cold payloads. Fewer take little space, and its queries then decompress nothing.
+MIN_COMPRESSED_BYTES = 16 << 20
 SAMPLE_BYTES = 4 << 20
 _LEVEL = 1
-_HOLDOUT_STEP = 8  # One sample in this many measures a dictionary, and does not train it.
+HOLDOUT_STEP = 8  # One sample in this many measures a dictionary, and does not train it.
 # A dictionary is replaced once new payloads compress this much worse than its own sample did.
 _MAX_RATIO_GROWTH = 1.1
 
@@ -47,6 +49,9 @@ class Dictionary:
             decompressor = self._local.decompressor = zstandard.ZstdDecompressor(self._parsed)
         return decompressor
 
+    def suits_payloads(self, payloads: Spans) -> bool:
+        return self.measure_ratio(payloads) <= _MAX_RATIO_GROWTH * self.ratio
+
     def measure_ratio(self, payloads: Spans) -> float:
         return float(self.compress_payloads(payloads).lengths.sum() / payloads.lengths.sum())
 
@@ -57,25 +62,20 @@ def load_dictionary(data: bytes, ratio: float) -> Dictionary:
     return Dictionary(data, ratio)
 
 
-def choose_dictionary(sample: Spans, candidates: Iterable[Dictionary]) -> Dictionary | None:
-    """Return the first candidate that still suits `sample`, or else a new dictionary.
-
-    Return None if `sample` is too small to train one.
-    """
+def train_dictionary(sample: Spans) -> Dictionary | None:
+    """Return None if `sample` is too small."""
     data, starts, lengths = sample
-    holdout = sample.slice(_HOLDOUT_STEP)
-    for candidate in candidates:
-        if candidate.measure_ratio(holdout) <= _MAX_RATIO_GROWTH * candidate.ratio:
-            return candidate
     pairs = enumerate(zip(starts.tolist(), lengths.tolist(), strict=True))
-    samples = [data[i : i + length].tobytes() for n, (i, length) in pairs if n % _HOLDOUT_STEP]
+    samples = [data[i : i + length].tobytes() for n, (i, length) in pairs if n % HOLDOUT_STEP]
     try:
         trained = zstandard.train_dictionary(
             DICTIONARY_BYTES, list(samples), k=200, d=8, level=_LEVEL
         ).as_bytes()
     except zstandard.ZstdError:
         return None
-    return load_dictionary(trained, Dictionary(trained, 1.0).measure_ratio(holdout))
+    return load_dictionary(
+        trained, Dictionary(trained, 1.0).measure_ratio(sample.slice(HOLDOUT_STEP))
+    )
 
 
 def _wrap_spans(spans: Spans) -> zstandard.BufferWithSegments:

@@ -19,6 +19,7 @@ from topicring.index.spans import Bytes, Offsets, copy_bytes, to_int64
 from topicring.index.values import find_delimiter
 
 RECORD_HEADER_BYTES = 4
+SOURCE_STUB = b',"source_hash":"%08x"'  # In place of the source field, with its `hash_bytes`.
 
 _COMMA = ord(",")  # A payload's first comma ends its publisher field.
 _INITIAL_SLOT_COUNT = 16

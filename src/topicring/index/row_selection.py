@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from topicring.index.columns import HOT_DTYPES, KEY_WORDS, MAX_INLINE_BYTES, KeyWords, Rows
-from topicring.index.records import copy_heads, hash_source, measure_heads
+from topicring.index.records import SOURCE_STUB, copy_heads, hash_source, measure_heads
 from topicring.index.rows import copy_matrix_rows, merge_rows
 from topicring.index.segment import Segment, allocate_array, count_fixed_bytes, list_columns
 from topicring.index.spans import Spans, compute_offsets, view_read_only
@@ -19,8 +19,6 @@ from topicring.model.vectors import Vectors
 
 # Reading this many cached payloads holds the event loop for about 1 ms.
 MAX_CACHED_READ_COUNT = 200
-
-_SOURCE_STUB = b',"source_hash":"%08x"'
 
 
 class Part(NamedTuple):
@@ -158,7 +156,7 @@ class RowSelection:
         """
         publishers, hashes = self.gather_publishers(), self.gather_column("source_hashes").tolist()
         payloads = [
-            encode_payload_prefix(publisher) + _SOURCE_STUB % source_hash
+            encode_payload_prefix(publisher) + SOURCE_STUB % source_hash
             for publisher, source_hash in zip(publishers, hashes, strict=True)
         ]
         return self._assemble_batch(b"".join(payloads), np.array([*map(len, payloads)]), may_block)
@@ -207,7 +205,7 @@ class RowSelection:
 
 def encode_source_stub(source: str) -> bytes:
     """Return what follows the publisher in the stub of a row with `source`, and of few others."""
-    return _SOURCE_STUB % hash_source(encode_source_field(source))
+    return SOURCE_STUB % hash_source(encode_source_field(source))
 
 
 def compute_digests(payloads: Spans) -> NDArray[np.uint64]:

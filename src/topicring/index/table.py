@@ -18,11 +18,12 @@ from topicring.index.building import build_segment
 from topicring.index.capture import Span, TableCapture, open_segments
 from topicring.index.columns import OUTSIDE_BOUNDS
 from topicring.index.compaction import Compaction
+from topicring.index.compression import Dictionary
 from topicring.index.field_index import is_indexing_due
 from topicring.index.hits import PendingHits, encode_hits
 from topicring.index.merge_policy import BULK_POLICY, MergePolicy, plan_merge
 from topicring.index.pending_search import PendingSearch
-from topicring.index.row_selection import MAX_CACHED_READ_COUNT, RowSelection
+from topicring.index.row_selection import MAX_CACHED_READ_COUNT, RowSelection, encode_source_stub
 from topicring.index.rows import (
     ABSENT_ROW,
     delete_rows,
@@ -85,6 +86,7 @@ class DescriptorTable:
         self._is_cosine = manifest.metric == "cosine"
         self._compaction: Compaction | None = None
         self._buffer = WriteBuffer()
+        self._dictionary: Dictionary | None = None  # That of the buffer's sealed payloads.
         self._set_segments(list(segments))
         self._delete_rows, self._is_any_within = _bind_kernels()
 
@@ -154,12 +156,27 @@ class DescriptorTable:
         merge_sizes = int(share * (memory + scratch)), int(share * stored)
         return TableSizes(encoded, memory, stored, *merge_sizes)
 
-    def upsert(self, batch: DescriptorBatch) -> None:
-        """Insert or replace the rows of `batch`, whose keys are strictly ascending."""
+    def count_cold_payload_bytes(self) -> int:
+        """Return their stored size, with the deleted ones and without the buffer's."""
+        return sum(int(segment.arrays.cold_offsets[-1]) for segment in self._segments)
+
+    def list_dictionaries(self, preferred: Iterable[Segment] = ()) -> list[Dictionary]:
+        """Return those in use: that of new rows, those of `preferred`, and the others."""
+        dictionaries = (segment.dictionary for segment in (*preferred, *self._segments))
+        return list(filter(None, dict.fromkeys([self._dictionary, *dictionaries])))
+
+    def upsert(self, batch: DescriptorBatch, dictionary: Dictionary | None = None) -> None:
+        """Insert or replace the rows of `batch`, whose keys are strictly ascending.
+
+        Its sealed payloads use `dictionary`, with which the table also compresses the other ones.
+        """
         if batch.dimensions != self._dimensions:
             raise ValueError(f"batch.dimensions must be {self._dimensions}, got {batch.dimensions}")
         if not are_keys_ascending(keys := batch.key_data):
             raise ValueError("batch.keys must be strictly ascending")
+        if dictionary is not self._dictionary:
+            self._flush_buffer()
+            self._dictionary = dictionary
         if keys:
             self._delete_rows(self._columns, keys, b"")
             self._buffer.add_batch(batch)
@@ -299,7 +316,7 @@ class DescriptorTable:
             raise ValueError(f"limit must be at least 1, got {limit}")
         prefix = b"" if publisher is None else encode_payload_prefix(publisher)
         source_field = b"" if source is None else encode_source_field(source)
-        if self._buffer.may_contain(source_field or prefix):
+        if self._may_buffer_match(prefix, source):
             self._flush_buffer()
         sources, limit = [], min(limit, sys.maxsize)
         for segment in self._segments:
@@ -394,9 +411,8 @@ class DescriptorTable:
             self._set_segments(self._segments)
         if plan := plan_merge(self._segments, policy):
             # The largest source's dictionary saves the most recompression.
-            owners = [*sorted(plan.sources, key=lambda source: -source.cold_bytes), *self._segments]
-            dictionaries = dict.fromkeys(owner.dictionary for owner in owners if owner.dictionary)
-            self._compaction = Compaction(plan, list(dictionaries))
+            sources = sorted(plan.sources, key=lambda source: -source.cold_bytes)
+            self._compaction = Compaction(plan, self.list_dictionaries(sources))
         return self._compaction
 
     def finish_compaction(self, compaction: Compaction) -> int:
@@ -426,6 +442,12 @@ class DescriptorTable:
             is_frozen=is_frozen,
         )
 
+    def _may_buffer_match(self, payload_prefix: bytes, source: str | None) -> bool:
+        if source is None or not self._buffer.row_count:
+            return self._buffer.may_contain(payload_prefix)
+        fields = encode_source_field(source), encode_source_stub(source)
+        return any(map(self._buffer.may_contain, fields))
+
     def _is_any_buffered(self, keys: bytes) -> bool:
         live_rows = self._buffer.live_rows
         return bool(live_rows) and not live_rows.keys().isdisjoint(split_keys(keys))
@@ -436,7 +458,8 @@ class DescriptorTable:
             return
         empty_buffer = WriteBuffer()
         if self._buffer.live_rows:
-            segment = build_segment([self._buffer.build_batch()], self._bounds, self._rotation)
+            batches = [self._buffer.build_batch()]
+            segment = build_segment(batches, self._bounds, self._rotation, None, self._dictionary)
             self._set_segments([*self._segments, segment])
         self._buffer, self.is_searched = empty_buffer, False
         self._merge_small_segments()
@@ -455,7 +478,7 @@ class DescriptorTable:
             and segment not in reserved
         ]
         if plan := plan_merge(small_segments, BULK_POLICY):
-            compaction = Compaction(plan)
+            compaction = Compaction(plan, self.list_dictionaries())
             compaction.run()
             self._install_compaction(compaction)
 

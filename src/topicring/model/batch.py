@@ -39,7 +39,11 @@ from topicring.model.vectors import (
 
 FORMAT_VERSION = 1
 PAYLOAD_DIGEST_BYTES = 8
+# It ends a sealed payload, after the digest of the original one: see `index.sealing`.
+SEALED_SUFFIX = b"\0SL\0"
 
+_SEALED_DIGEST_STOP = -len(SEALED_SUFFIX)
+_SEALED_DIGEST_START = _SEALED_DIGEST_STOP - PAYLOAD_DIGEST_BYTES
 _HEADER = struct.Struct("<HHI")
 _UINT32 = struct.Struct("<I")
 _SPAN = struct.Struct("<II")
@@ -228,7 +232,13 @@ def _gather_spans(
 def compute_payload_digests(rows: DescriptorBatch) -> bytes:
     """Return the little-endian XXH3-64 of each payload. A key already determines its vector."""
     payloads, spans = rows.payloads, itertools.pairwise(memoryview(rows.offset_data).cast("I"))
-    return b"".join([xxh3_64_digest(payloads[start:stop])[::-1] for start, stop in spans])
+    digests = [
+        payloads[stop + _SEALED_DIGEST_START : stop + _SEALED_DIGEST_STOP]
+        if payloads.endswith(SEALED_SUFFIX, start - _SEALED_DIGEST_START, stop)
+        else xxh3_64_digest(payloads[start:stop])[::-1]
+        for start, stop in spans
+    ]
+    return b"".join(digests)
 
 
 def build_batch(

@@ -57,10 +57,17 @@ class AttributedWrite(TimedWrite, tag=100, gc=False):
     entry_peer: str  # Only for diagnosis: no member acts on it.
 
 
-_Control = SourceStep | TargetStep | Takeover | FloorCorrection | Eviction | StrictEviction
-Command = Registration | Deletion | _Control | TimedWrite | AttributedWrite
+class DictionaryChange(msgspec.Struct, array_like=True, tag=62, forbid_unknown_fields=True):
+    """Sets the dictionary of the sealed payloads in later commands. From protocol version 6."""
+
+    data: bytes
+    ratio: float
+
+
 # These change neither rows nor ownership, so only later writes need their commit.
-HistoryCommand = Eviction | StrictEviction | FloorCorrection
+HistoryCommand = Eviction | StrictEviction | FloorCorrection | DictionaryChange
+_Control = SourceStep | TargetStep | Takeover | HistoryCommand
+Command = Registration | Deletion | _Control | TimedWrite | AttributedWrite
 
 _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
 

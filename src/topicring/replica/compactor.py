@@ -55,10 +55,15 @@ class Compactor:
         self._failure = ""  # The last one that was logged.
         self._written_count = 0  # Since the last periodic check.
         self._previous_written_count = MAX_STEADY_ROWS + 1  # A restart first applies its log.
+        self._bulk_check_count = 0  # Of the consecutive periodic checks that saw bulk writes.
         self._bulk_end_time = -math.inf
         self._unchecked_count = 0
         self._replaced_bytes = 0
         self._is_compact = False  # No merge is due until the next command.
+
+    @property
+    def has_bulk_writes(self) -> bool:
+        return self._bulk_check_count > 1  # The first may be the log's replay after a restart.
 
     async def close(self) -> None:
         await self._tasks.close()
@@ -84,7 +89,9 @@ class Compactor:
 
     def check_idle_table(self) -> None:
         """Called every few seconds: merge more thoroughly as the writes slow down."""
-        if self._written_count > MAX_STEADY_ROWS:
+        is_bulk = self._written_count > MAX_STEADY_ROWS
+        self._bulk_check_count = self._bulk_check_count + 1 if is_bulk else 0
+        if is_bulk:
             extension = self._runtime.rng.uniform(0, MAX_BULK_EXTENSION)
             self._bulk_end_time = self._runtime.get_time() + extension
         self._previous_written_count, self._written_count = self._written_count, 0

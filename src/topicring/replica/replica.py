@@ -25,6 +25,7 @@ from topicring.replica.compactor import Compactor
 from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.split_rows import SplitCapture, capture_split
 from topicring.replica.meter import RateMeter
+from topicring.replica.sealer import Sealer
 from topicring.replica.space import SpaceMonitor
 from topicring.replica.state.machine import RangeMachine
 from topicring.replica.state.range_state import RangeState
@@ -98,6 +99,7 @@ class Replica:
         self._runtime = context.runtime
         self._directory = context.directory
         self._tasks = TaskSet()
+        self._sealer = Sealer(context.runtime, self.machine, self.propose)
         self._shared_proposals: dict[bytes, asyncio.Future[object]] = {}
         self._stalled_index = -1  # The applied index when a read last gave up waiting for a commit.
 
@@ -117,6 +119,11 @@ class Replica:
         record = self._directory.range_map.get_record(self.identity.group_id)
         return record is not None and record.load.query_rate >= MIN_PACED_QUERY_RATE
 
+    @property
+    def is_loading(self) -> bool:
+        """Whether the range takes bulk writes, and few queries."""
+        return self._compactor.has_bulk_writes and not self.is_serving_queries
+
     async def start(self) -> None:
         await self.log.start()
         self._tasks.spawn(self._maintain_periodically())
@@ -126,6 +133,7 @@ class Replica:
         self.is_closed = True
         await self.log.close()
         await self._tasks.close()
+        await self._sealer.close()
         await self._compactor.close()
         self.changed.notify()
 
@@ -144,11 +152,13 @@ class Replica:
         return await wait_for_commit(self._shared_proposals[encoded], timeout)
 
     def encode_for_log(self, command: Command) -> bytes:
+        """Return the form of `command` for the next entry."""
+        if self.log.configuration.version < PROTOCOL_VERSION_6:
+            return encode_command(command)
+        if (sealed := self._sealer.seal_command(command)) is not command:
+            return encode_command(sealed)
         data = encode_command(command)
-        is_large = len(data) >= MIN_COMPRESSED_BYTES
-        if is_large and self.log.configuration.version >= PROTOCOL_VERSION_6:
-            return compress_command(data)
-        return data
+        return compress_command(data) if len(data) >= MIN_COMPRESSED_BYTES else data
 
     async def wait_until_acknowledged(self, timeout: float) -> None:
         """Return once the state that is applied now survives every tolerated loss of disks.

@@ -253,6 +253,8 @@ class ReplicaService:
         # After a restart, its table lacks the rows of its log.
         if not (replica.log.is_current() and replica.log.has_applied_earlier_terms()):
             raise UnavailableError(f"this peer has not caught up with group {group_id:x}")
+        if replica.is_loading:  # They would be outdated in seconds.
+            raise UnavailableError(f"group {group_id:x} takes a bulk load, and no queries")
         return await self._landmark_builder.load_landmarks(replica.state.table, record)
 
     def _handle_low_space(self, ids: tuple[GroupId, MemberId], _: Sender) -> None:

@@ -96,9 +96,9 @@ def charge_table_operations(scheduler):
         scheduler.current_process.charge_operation("search")
         return search(*args, **options)
 
-    def charge_and_upsert(table, batch):
+    def charge_and_upsert(table, batch, *arguments):
         scheduler.current_process.charge_operation("stored_row", len(batch))
-        return upsert(table, batch)
+        return upsert(table, batch, *arguments)
 
     def export_and_charge(capture):
         row_count = sum(np.count_nonzero(span.states) for span in capture.spans)

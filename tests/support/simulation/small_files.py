@@ -6,6 +6,7 @@ from unittest import mock
 from tests.support.segment_files import use_small_segments
 from topicring.raft.core import tracker
 from topicring.raft.driver import checkpoints, download, driver
+from topicring.replica import sealer
 from topicring.replica.state import record_run
 
 MISS_RATE = 0.3
@@ -16,6 +17,7 @@ def use_small_files():
     with (
         use_small_segments(),
         mock.patch.multiple(record_run, MAX_PART_COUNT=16, MAX_ROW_COUNT=200),
+        mock.patch.multiple(sealer, MIN_COMPRESSED_BYTES=20_000, MIN_SEALED_BYTES=300),
         mock.patch.object(checkpoints, "MIN_CHECKPOINT_COST", 48 << 10),
         mock.patch.object(download, "_MIN_RESUMED_BYTES", 32 << 10),
         mock.patch.object(driver, "_FOLLOWER_RETENTION_BYTES", 16 << 10),

@@ -30,8 +30,10 @@ from topicring.curve.interval import KEY_SPACE
 from topicring.index.buffer import MAX_SEARCHED_ROWS
 from topicring.index.capture import EXPORT_BATCH_BYTES
 from topicring.index.compilation import warm_up_kernels
+from topicring.index.compression import Dictionary
 from topicring.index.memory import allocate_memory
 from topicring.index.merge_policy import BULK_POLICY, IDLE_POLICY, STEADY_POLICY
+from topicring.index.sealing import seal_batch
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import DescriptorBatch, compute_payload_digests
 from topicring.model.descriptor import encode_metadata, encode_payload
@@ -44,6 +46,7 @@ MANIFEST = Manifest(exchange_id="test", dimensions=3)
 WIDE_MANIFEST = Manifest(exchange_id="test", dimensions=130)
 PUBLISHERS = ["al", "alice", "bob"]
 POLICIES = [BULK_POLICY, STEADY_POLICY, IDLE_POLICY]
+DICTIONARIES = [Dictionary(text * 20, 1.0) for text in (b'{"title":"tttt', b"publisher")]
 SOURCES = ["a", "ab", 'quote",\\', "ü" * 300, *(f"https://data.example/{n}" for n in range(30))]
 
 
@@ -59,6 +62,7 @@ class TableModel:
         self.compaction_steps = iter(())
         self.capture = (self.table.capture(), [])
         self.store = RecordingStore()
+        self.dictionary = None
 
     def run_operations(self, count):
         operations = [
@@ -66,6 +70,7 @@ class TableModel:
             *[self.replace_rows, self.delete_rows, self.check_search] * 3,
             *[self.check_scan, self.check_statistics, self.check_lookup, self.check_capture],
             *[self.delete_interval, self.reopen_table, self.adopt_rows, self.evict_files],
+            self.change_dictionary,
         ]
         for _ in range(count):
             self.choose_item(operations)()
@@ -93,8 +98,7 @@ class TableModel:
     def insert_rows(self):
         batch = self.generate_batch(self.choose_item([0, 1, 1, 1, 7, 128, 200]))
         self.written = DescriptorBatch.concatenate([self.written, batch], self.manifest.dimensions)
-        self.table.upsert(batch)
-        self.reference.upsert(batch)
+        self.upsert_rows(batch)
 
     def replace_rows(self):
         batch = self.choose_written_rows()
@@ -102,8 +106,17 @@ class TableModel:
         fields = [json.loads(payload) for _, _, payload in list_rows(batch)]
         payloads = [encode_payload(row["publisher"], row["source"], metadata) for row in fields]
         batch = assemble_batch(batch.keys, batch.vectors, payloads)
-        self.table.upsert(batch)
+        self.upsert_rows(batch)
+
+    def upsert_rows(self, batch):
         self.reference.upsert(batch)
+        if self.dictionary and self.rng.random() < 0.7:
+            digests, batch = compute_payload_digests(batch), seal_batch(batch, self.dictionary)
+            assert compute_payload_digests(batch) == digests
+        self.table.upsert(batch, self.dictionary)
+
+    def change_dictionary(self):
+        self.dictionary = self.choose_item([None, *DICTIONARIES])
 
     def delete_rows(self):
         keys = self.choose_written_rows().keys.repeat(self.choose_item([1, 2]), axis=0).tobytes()

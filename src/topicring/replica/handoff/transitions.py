@@ -102,7 +102,8 @@ def _can_reserve_interval(state: RangeState, handoff: Handoff) -> bool:
 def _apply_stage(state: RangeState, stage: steps.Stage) -> None:
     # Staged rows lie outside `state.interval`, so no read sees them before Adopt.
     if stage.rows:
-        state.table.upsert(DescriptorBatch.decode(stage.rows, state.manifest.dimensions))
+        rows = DescriptorBatch.decode(stage.rows, state.manifest.dimensions)
+        state.table.upsert(rows, state.dictionary)
     if stage.deleted_keys:
         state.table.delete(stage.deleted_keys, None)
     state.history.import_records(stage.requests)

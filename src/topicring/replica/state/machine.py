@@ -5,9 +5,11 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
+from topicring.index.compression import load_dictionary
 from topicring.model.manifest import Manifest
 from topicring.protocol.commands import (
     DecodedCommand,
+    DictionaryChange,
     Eviction,
     FloorCorrection,
     StrictEviction,
@@ -175,6 +177,9 @@ def apply_command(state: RangeState, command: DecodedCommand, index: int) -> obj
         return None
     if isinstance(command, FloorCorrection):
         state.history.lower_floor(command.request_floor)
+        return None
+    if isinstance(command, DictionaryChange):
+        state.dictionary = load_dictionary(command.data, command.ratio)
         return None
     if isinstance(command, Takeover):
         return apply_takeover(state, command)

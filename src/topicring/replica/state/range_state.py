@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.interval import Interval
+from topicring.index.compression import Dictionary
 from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest
 from topicring.protocol.commands import Write
@@ -27,6 +28,7 @@ class RangeState:
         self.last_write_index = 0  # In this group's log. 0 if unknown, or if there is none.
         self.outgoing: Outgoing | None = None
         self.incoming: Incoming | None = None
+        self.dictionary: Dictionary | None = None  # That of the log's next sealed payloads.
         self.table = DescriptorTable(manifest)
         self.history = RequestHistory()
 
@@ -77,7 +79,7 @@ class RangeState:
         if write.rows is None:
             outcomes = self.table.delete(write.keys, write.publisher)
         else:
-            self.table.upsert(write.rows)
+            self.table.upsert(write.rows, self.dictionary)
             outcomes = bytes(write.row_count)
         self.history.record_outcomes(write, outcomes, index, is_new_request)
         return outcomes

@@ -12,6 +12,7 @@ import msgspec
 
 from topicring.curve.interval import Interval
 from topicring.index.capture import TableCapture
+from topicring.index.compression import load_dictionary
 from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest
 from topicring.protocol.request_records import TimeSpan, group_records
@@ -37,6 +38,7 @@ class _Header(msgspec.Struct):
     recovery_floor: bytes = b""  # Release 0.4 leaves it out.
     last_write_index: int = 0
     history_counts: tuple[int, int] | None = None  # Of its chunks and files. None in a stream.
+    dictionary: tuple[bytes, float] | None = None
 
 
 class RangeCapture:
@@ -56,6 +58,7 @@ class RangeCapture:
             state.history.evicted_spans,
             recovery_floor=state.history.recovery_floor,
             last_write_index=state.last_write_index,
+            dictionary=(each.data, each.ratio) if (each := state.dictionary) else None,
         )
 
     def persist(self, store: FileStore) -> Content:
@@ -149,6 +152,7 @@ def _read_header(manifest: Manifest, chunks: Iterator[bytes]) -> tuple[RangeStat
     state.interval, state.generation = header.interval, header.generation
     state.outgoing, state.incoming = header.outgoing, header.incoming
     state.last_write_index = header.last_write_index
+    state.dictionary = load_dictionary(*header.dictionary) if header.dictionary else None
     _restore_floors(state, header)
     return state, header
 

@@ -129,7 +129,7 @@ async def _append_in_turn(
         else:
             replica.bulk_batcher.release_if_due(MIN_PIGGYBACK_SHARE)
         encoded = replica.encode_for_log(checked.command)
-        if checked.kept_rows is None:
+        if checked.kept_rows is None and replica.state.dictionary is None:  # Not sealed.
             time_ms = checked.command.last_issue_time_ms
             replica.machine.reuse_decoded_write(encoded, replace(write, last_issue_time_ms=time_ms))
         result = replica.log.submit_command(encoded, is_routine=True)
