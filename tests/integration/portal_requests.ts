@@ -11,6 +11,8 @@ const filter = { publisher: "lab", "metadata.year": { gte: 2015 }, "metadata.tag
 
 await client.POST("/v1/query", { body: { vector } });
 await client.POST("/v1/query", { body: { like: id, filter, after: { distance: 1, id } } });
+const any_of = [filter, { "metadata/a/b": { exists: true } }];
+await client.POST("/v1/query", { body: { vector, filter: { any_of, source: { words: "sea ice" } } } });
 await client.POST("/v1/descriptors/batch", { params: { query: { topic_space: "portal" } }, body: { descriptors } });
 await client.POST("/v1/descriptors/delete", { body: { ids: [id] } });
 await client.DELETE("/v1/descriptors/{id}", { params: { path: { id } } });

@@ -22,6 +22,13 @@ FILTERS = [
     {"metadata.number": {"lt": 9}},
     {"source": {"prefix": "=s1"}, "metadata.tags": {"not_in": ["t0"]}},
     {"publisher": "nobody"},
+    {"metadata/about/en": {"words": "ICE w7"}, "metadata/tags/1": {"not_in": ["t2"]}},
+    {
+        "any_of": [
+            {"metadata/about/rare": {"exists": True}},
+            {"source": "=s5", "metadata.year": 2005},
+        ]
+    },
 ]
 
 
@@ -31,7 +38,10 @@ class Catalog:
         self.sources = [f"=s{row % 300}" for row in range(ROW_COUNT)]
         self.metadata = [
             {"number": row, "year": 2000 + row % 20, "tags": [f"t{row % 7}", f"t{row % 3}"]}
-            | {"title": "@SUM(1)"}
+            | {
+                "title": "@SUM(1)",
+                "about": {"en": f"Sea-ice W{row % 90}", "rare": [] if row % 500 == 0 else None},
+            }
             for row in range(ROW_COUNT)
         ]
         self.ids = []

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from topicring.index.field_index import ensure_index
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
@@ -15,3 +16,8 @@ def build_table(metadata):
     table = DescriptorTable(manifest)
     table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
     return table
+
+
+def build_indexes(table, store=None):
+    while segment := table.find_unindexed_segment(must_be_large=False):
+        ensure_index(segment, store)

@@ -14,6 +14,7 @@ import msgspec
 from topicring.model.api import RegisterRequest
 from topicring.model.descriptor import validate_publisher, validate_source
 from topicring.model.errors import InvalidRequestError
+from topicring.model.filters import MAX_ANY_OF_DEPTH
 
 Vector = Iterable[Any]  # Numbers: a list, a tuple, a one-dimensional array, ...
 Metadata = dict[str, Any]
@@ -86,11 +87,19 @@ def copy_as_json(value: object) -> Any:
 
 def copy_filter(conditions: object) -> Any:
     """Like `copy_as_json`, but a value also matches its other stored form, if it has one."""
-    if isinstance(conditions, Mapping):
-        conditions = _build_dict(
-            (name, _add_stored_forms(value)) for name, value in conditions.items()
-        )
-    return copy_as_json(conditions)
+    return copy_as_json(_add_filter_forms(conditions, MAX_ANY_OF_DEPTH))
+
+
+def _add_filter_forms(conditions: object, max_depth: int) -> object:
+    """The peer refuses what is left unchanged."""
+    if not isinstance(conditions, Mapping) or max_depth < 0:
+        return conditions
+    return _build_dict(
+        (name, [_add_filter_forms(alternative, max_depth - 1) for alternative in value])
+        if name == "any_of" and isinstance(value, list | tuple)
+        else (name, _add_stored_forms(value))
+        for name, value in conditions.items()
+    )
 
 
 def format_nanoseconds(

@@ -13,6 +13,7 @@ from topicring.coordinator.fair_queue import Flow
 from topicring.coordinator.fanout import Fanout
 from topicring.coordinator.search import AnswerCallback, SearchPlan
 from topicring.curve.interval import Interval
+from topicring.model.descriptor import get_source_field
 from topicring.model.errors import InvalidRequestError, OverloadedError
 from topicring.model.query import ClientQuery
 from topicring.model.ring import RangeRecord, get_live_members
@@ -68,7 +69,7 @@ class FilteredSearchPlan(SearchPlan):
         self.is_withheld = False  # The last `select_batch` lacked a slot.
         self.request_count = 0
         self._claim = claim
-        self._has_time_bound = any(clause.times for clause in query.filter)
+        self._needs_version_6 = any(clause.needs_version_6 for clause in query.filter)
         self._needed_count = self._last_batch_size = 0
 
     def start(self, timeout: float, callback: AnswerCallback) -> Fanout[Any, Any]:
@@ -102,7 +103,7 @@ class FilteredSearchPlan(SearchPlan):
         if batch := super().select_batch(unasked, is_round_over):
             self.request_count += len(batch)
             self._last_batch_size = len(batch)
-            if self._has_time_bound:
+            if self._needs_version_6:
                 self._check_versions(batch)
         return batch
 
@@ -131,7 +132,7 @@ class FilteredSearchPlan(SearchPlan):
         if self.query.is_distinct:
             nearest: dict[bytes, RawHit] = {}
             for hit in sorted(hits + self.hits):
-                nearest.setdefault(_get_source_field(hit[2]), hit)
+                nearest.setdefault(get_source_field(hit[2]), hit)
             hits, self.hits = list(nearest.values()), []
         super().merge_hits(hits)
 
@@ -140,17 +141,13 @@ class FilteredSearchPlan(SearchPlan):
         del self._claim  # Breaks a reference cycle.
 
     def _check_versions(self, intervals: Sequence[Interval]) -> None:
-        """A member's refusal of a time bound would count as a failure of its range."""
+        """A member's refusal of a newer condition would count as a failure of its range."""
         for interval in intervals:
             route = self._context.range_map.find_route(interval.start)
             for member in get_live_members(route.record) if route else ():
                 if member.peer.version < PROTOCOL_VERSION_6:
                     raise InvalidRequestError(
-                        f"filter has a time bound, which needs release 0.6 on every member of the "
-                        f"searched ranges; upgrade {member.peer.name}"
+                        "filter has a time bound, words, exists, any_of or a nested key, which "
+                        "needs release 0.6 on every member of the searched ranges; upgrade "
+                        f"{member.peer.name}"
                     )
-
-
-def _get_source_field(payload: bytes) -> bytes:
-    """A publisher has no comma, and a quote inside a source is escaped."""
-    return payload[payload.index(b",") : payload.index(b',"metadata":')]

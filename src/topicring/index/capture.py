@@ -1,6 +1,7 @@
 """A table's rows at one time, and the forms in which they are stored and sent.
 
 A table's `Content` has one file and one chunk for each segment. The chunk has its deletion marks.
+The files of the stored field indexes follow all others.
 """
 
 from collections import Counter
@@ -16,6 +17,7 @@ from topicring.curve.interval import Interval
 from topicring.curve.jit import compile_kernel
 from topicring.curve.rotation import Rotation
 from topicring.index.columns import DELETED, OUTSIDE_BOUNDS, Rows
+from topicring.index.field_index import INDEX_VERSION, FieldIndex, get_stored_index
 from topicring.index.row_selection import RowSelection
 from topicring.index.segment import Segment
 from topicring.index.segment_file import open_segment, persist_segment
@@ -27,12 +29,14 @@ from topicring.storage.files import Content, FileRef, FileStore
 EXPORT_BATCH_BYTES = 1 << 20
 _EXPORT_ROWS = 4096
 _MAX_MARK_BYTES = 1 << 24
+_IndexRef = tuple[str, FileRef, int, int]  # Its version, and the arguments of `FieldIndex`.
 
 
 class _Marks(msgspec.Struct, array_like=True, gc=False):
     file: FileRef
     row_count: int
     bits: bytes  # zstd of two bit sets: the live rows, and those outside the manifest's bounds.
+    index: _IndexRef | None = None
 
 
 class Span(NamedTuple):
@@ -62,8 +66,11 @@ class TableCapture:
     def persist(self, store: FileStore) -> Content:
         """Write the segments that have no file yet. They then drop their cold parts from memory."""
         files = [persist_segment(span.segment, store) for span in self.spans]
-        pairs = zip(self.spans, files, strict=True)
-        return Content([_encode_marks(span, file.ref) for span, file in pairs], files)
+        indexes = [get_stored_index(span.segment) for span in self.spans]
+        for index in filter(None, indexes):
+            index.is_persisted = True
+        chunks = list(map(_encode_marks, self.spans, (file.ref for file in files), indexes))
+        return Content(chunks, files + [index.file for index in indexes if index])
 
     def export_batches(self) -> Iterator[bytes]:
         """Yield the rows as encoded batches: the stream of release 0.5."""
@@ -92,22 +99,30 @@ class TableCapture:
 def open_segments(content: Content, dimensions: int, rotation: Rotation | None) -> list[Segment]:
     """Return the segments that `TableCapture.persist` stored. This blocks."""
     chunks, segments = list(content.chunks), []
-    if len(chunks) != len(content.files):
+    if not len(chunks) <= len(content.files) <= 2 * len(chunks):
         raise CorruptDataError(f"a table has {len(content.files)} files, and {len(chunks)} chunks")
-    for chunk, file in zip(chunks, content.files, strict=True):
-        segments.append(open_segment(file, dimensions, rotation, _decode_marks(chunk, file.ref)))
+    index_files = {file.ref: file for file in content.files[len(chunks) :]}
+    for chunk, file in zip(chunks, content.files, strict=False):
+        states, index = _decode_marks(chunk, file.ref)
+        segments.append(segment := open_segment(file, dimensions, rotation, states))
+        if index and index[0] == INDEX_VERSION and index[1] in index_files:
+            segment.field_index = FieldIndex(index_files[index[1]], *index[2:], is_stored=True)
+            segment.field_index.is_persisted = True
     return segments
 
 
-def _encode_marks(span: Span, file: FileRef) -> bytes:
+def _encode_marks(span: Span, file: FileRef, index: FieldIndex | None) -> bytes:
     states = np.zeros(len(span.segment.states), np.uint8)
     states[span.first_row : span.first_row + len(span.states)] = span.states
     bits = np.packbits(states).tobytes() + np.packbits(states == OUTSIDE_BOUNDS).tobytes()
     compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
-    return msgspec.msgpack.encode(_Marks(file, len(states), compressor.compress(bits)))
+    marks = _Marks(file, len(states), compressor.compress(bits))
+    if index:
+        marks.index = INDEX_VERSION, index.file.ref, index.header_offset, index.header_checksum
+    return msgspec.msgpack.encode(marks)
 
 
-def _decode_marks(chunk: bytes, file: FileRef) -> Bytes:
+def _decode_marks(chunk: bytes, file: FileRef) -> tuple[Bytes, _IndexRef | None]:
     try:
         marks = msgspec.msgpack.decode(chunk, type=_Marks)
         byte_count = 2 * -(-marks.row_count // 8)
@@ -119,8 +134,7 @@ def _decode_marks(chunk: bytes, file: FileRef) -> Bytes:
     except (ValueError, msgspec.DecodeError, zstandard.ZstdError) as error:
         raise CorruptDataError(f"the deletion marks of {file.name} are invalid: {error}") from None
     is_live, is_outside = np.unpackbits(bits, axis=1, count=marks.row_count)
-    states: Bytes = is_live + is_outside
-    return states
+    return is_live + is_outside, marks.index
 
 
 @compile_kernel(nogil=True)

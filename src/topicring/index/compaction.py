@@ -6,7 +6,6 @@ from collections.abc import Sequence
 from topicring.index.building import merge_segments
 from topicring.index.capture import Span
 from topicring.index.compression import Dictionary
-from topicring.index.field_index import inherit_indexes
 from topicring.index.merge_policy import MergePlan
 from topicring.index.row_selection import Part, RowSelection
 from topicring.index.rows import move_rows
@@ -35,9 +34,7 @@ class Compaction:
         del sources
         if len(selection):
             self._parts = selection.parts
-            merged = merge_segments(selection, store, self._dictionaries)
-            inherit_indexes(merged, self.sources)
-            self.merged = merged
+            self.merged = merge_segments(selection, store, self._dictionaries)
 
     def move_rows(self) -> None:
         """Make the merged rows live, except those that were deleted or replaced meanwhile."""

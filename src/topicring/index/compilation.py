@@ -14,20 +14,22 @@ from topicring.index.building import build_segment
 from topicring.index.columns import MAX_INLINE_BYTES
 from topicring.index.compaction import Compaction
 from topicring.index.compression import Dictionary
-from topicring.index.field_index import find_candidates, select_rows
-from topicring.index.filtered_search import append_matches
-from topicring.index.hits import NO_HITS, encode_hits
+from topicring.index.field_index import ensure_index
+from topicring.index.field_lookup import RowLookup
+from topicring.index.filtered_search import extract_values, match_hits
+from topicring.index.hits import encode_hits
 from topicring.index.merge_policy import MergePlan
 from topicring.index.row_selection import encode_source_stub
-from topicring.index.search.searcher import warm_up_search
+from topicring.index.search.searcher import HIT_DTYPE, warm_up_search
 from topicring.index.search.wide_encoding import warm_up_clustering
 from topicring.index.segment import Segment, list_columns
 from topicring.index.table import DescriptorTable
-from topicring.index.values import build_program
 from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.descriptor import encode_metadata, encode_payload
 from topicring.model.filters import compile_filter
 from topicring.model.manifest import Manifest
+
+_FILTER = compile_filter({"source": {"words": "source", "prefix": "s"}})
 
 
 def warm_up_kernels(manifest: Manifest) -> None:
@@ -48,8 +50,10 @@ def warm_up_kernels(manifest: Manifest) -> None:
     table.capture().count_publishers()
 
 
-def _build_example(key_byte: int = 0, dictionary: Dictionary | None = None) -> Segment:
-    metadata = encode_metadata({"title": "x" * MAX_INLINE_BYTES})
+def _build_example(
+    key_byte: int = 0, dictionary: Dictionary | None = None, title_bytes: int = MAX_INLINE_BYTES
+) -> Segment:
+    metadata = encode_metadata({"title": "x" * title_bytes})
     payload = encode_payload("publisher", "source", metadata)
     offsets = np.array([0, len(payload)], np.uint32).tobytes()
     batch = DescriptorBatch(1, bytes([key_byte]) * KEY_BYTES, bytes(4), offsets, payload)
@@ -57,8 +61,11 @@ def _build_example(key_byte: int = 0, dictionary: Dictionary | None = None) -> S
 
 
 def _warm_up_hits() -> None:
-    encode_hits(list_columns([]), b"")
-    append_matches(NO_HITS, NO_HITS, 1, False, *build_program(compile_filter({"source": ""})))
+    encoded, _ = encode_hits(
+        list_columns([_build_example(title_bytes=1)]), bytes(HIT_DTYPE.itemsize)
+    )
+    match_hits(_FILTER, encoded, np.ones(1, np.bool_))
+    extract_values((_FILTER[0].field,), encoded)
 
 
 def _warm_up_merges() -> None:
@@ -70,9 +77,9 @@ def _warm_up_merges() -> None:
 
 
 def _warm_up_field_indexes() -> None:
-    segment, clauses = _build_example(), compile_filter({"source": ""})
-    find_candidates(segment, clauses, 1)
-    select_rows(segment, clauses)
+    ensure_index(segment := _build_example(), None)
+    for clauses in (_FILTER, compile_filter({"source": "source"})):
+        RowLookup(segment, 0, True, lambda _: None).narrow_segment(segment.search_segment, clauses)
 
 
 JOBS = (warm_up_search, _warm_up_hits, _warm_up_merges, _warm_up_field_indexes)

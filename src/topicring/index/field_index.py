@@ -1,140 +1,195 @@
-"""Decides when a segment gets an index on a field, retains it, and applies it to filters."""
+"""A segment's field index: one immutable file with the postings of all its values and words.
 
-from collections.abc import Callable, Collection, Iterable
-from typing import Any
+The file has the blocks of `index.field_postings`, and then MessagePack of its `_Header`. It is
+derived data, and takes no memory until a filter reads the header.
+"""
 
+import itertools
+import unicodedata
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import msgspec
 import numpy as np
-from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
 
-from topicring.curve.jit import bind_on_first_call
+from topicring.index.blocks import BlockWriter, FileBlocks
 from topicring.index.columns import Rows
-from topicring.index.field_buckets import PUBLISHER_FIELD, FieldIndex, build_index, list_rows
-from topicring.index.rows import find_source_rows
-from topicring.index.segment import Segment
-from topicring.index.values import (
-    BYTES_PER_WORK,
-    PAYLOAD_WORK,
-    build_program,
+from topicring.index.field_postings import BLOCK_BYTES, encode_blocks
+from topicring.index.field_terms import (
+    MAX_SPLITTER_COUNT,
+    PATH_BYTES,
+    ROW_BITS,
+    hash_entries,
+    hash_words,
+    parse_payloads,
 )
-from topicring.model.descriptor import encode_source_field
-from topicring.model.filters import Clause, Filter, IndexKey
+from topicring.index.row_selection import RowSelection
+from topicring.index.segment import Segment, allocate_array
+from topicring.index.spans import Bytes, compute_offsets
+from topicring.index.values import join_strings
+from topicring.model.words import fold_text
+from topicring.storage.files import FileStore, MemoryFileStore, StoredFile
 
-# Of all indexes of a segment. The least recently used go first. Those of one filter always stay
-# together, or each of its searches would build them again.
-MAX_BYTES_PER_ROW = 32
-MAX_INDEX_COUNT = 16
-MAX_INHERITED_COUNT = 4  # Each reads the payloads of a merge again.
-# Each takes a lookup in the segment's own index of source hashes.
-MAX_HASHED_SOURCES = 16
+# A stored index of another version is dropped. Which characters are letters is part of it.
+INDEX_VERSION = f"1/{unicodedata.unidata_version}"
+# Testing every payload of a smaller segment takes about as long as a lookup and a search.
+MIN_INDEXED_ROWS = 128
+# From this encoded size on, a build takes tens of milliseconds, and its result is stored.
+MIN_LARGE_BYTES = 8 << 20
 
-_find_source_rows = bind_on_first_call(find_source_rows)
-
-
-def estimate_build_work(segment: Segment, fields: Iterable[IndexKey]) -> int:
-    """Return the work of building indexes on `fields`, in the units of `index.filtered_search`."""
-    row_work = PAYLOAD_WORK * len(segment.states)
-    byte_work = segment.payload_bytes // BYTES_PER_WORK * (2 if segment.dictionary else 1)
-    return sum(row_work + byte_work * (field.field != PUBLISHER_FIELD) for field in fields)
-
-
-def is_indexing_due(segment: Segment) -> bool:
-    """Return whether searches have spent as much as the missing indexes would cost to build."""
-    return 0 < estimate_build_work(segment, segment.missing_fields) <= segment.unindexed_work
+_MAX_SAMPLE_ROWS = 1024
+_MIN_ROWS_PER_SAMPLE = 32
+_CHUNK_BYTES = 256 << 10  # Of payloads. Folding them holds the GIL for 3 ms if none is ASCII.
+# A lookup reads every run, and a build holds 8 bytes for each posting of one.
+_MIN_RUN_POSTINGS = 1 << 20
+_PAYLOAD_BYTES_PER_RUN_POSTING = 64
+_WRITTEN_BLOCKS = 64
+_ESTIMATED_PAYLOAD_BYTES_PER_BYTE = 5
 
 
-def request_index(segment: Segment, fields: Iterable[IndexKey]) -> None:
-    """Make the build of one missing index due. A search that timed out has paid for no more."""
-    missing = tuple(field for field in fields if field not in segment.field_indexes)[:1]
-    segment.missing_fields, segment.unindexed_work = missing, estimate_build_work(segment, missing)
+class _Header(msgspec.Struct, array_like=True, gc=False):
+    """The bytes of the arrays of a `Directory`, and of the blocks' checksums."""
+
+    splitters: bytearray
+    splitter_offsets: bytearray
+    first_postings: bytearray
+    run_starts: bytearray
+    checksums: bytearray
 
 
-def record_use(segment: Segment, fields: Iterable[IndexKey]) -> None:
-    recent_fields = dict.fromkeys((*fields, *segment.recent_fields))
-    segment.recent_fields = tuple(recent_fields)[:MAX_INHERITED_COUNT]
+class Directory(NamedTuple):
+    splitters: Bytes
+    splitter_offsets: Rows
+    first_postings: Rows  # Of each block.
+    run_starts: Rows  # The first block of each run, and the block count.
+    blocks: FileBlocks
 
 
-def inherit_indexes(merged: Segment, sources: Iterable[Segment]) -> None:
-    """Build the indexes that searches have used on the largest source. Any thread may call this.
+class FieldIndex:
+    """It covers deleted rows too, so it never changes. Any thread may use it."""
 
-    An inherited index that no search uses is not inherited again.
-    """
-    source = max(sources, key=lambda segment: len(segment.states))
-    fields = [field for field in source.recent_fields if field in source.field_indexes]
-    for field in fields:
-        _ensure_index(merged, field, fields)
+    def __init__(
+        self, file: StoredFile, header_offset: int, header_checksum: int, is_stored: bool
+    ) -> None:
+        self.file = file
+        self.header_offset = header_offset
+        self.header_checksum = header_checksum
+        self.is_stored = is_stored  # Otherwise `file` is in memory, and no checkpoint names it.
+        self.is_persisted = False  # A `Content` has named it.
+        self._directory: Directory | None = None
 
-
-def build_missing_indexes(segments: Iterable[Segment]) -> None:
-    """Any thread may call this."""
-    for segment in segments:
-        for field in segment.missing_fields:
-            _ensure_index(segment, field, segment.missing_fields)
-        segment.missing_fields, segment.unindexed_work = (), 0
-
-
-def select_rows(
-    segment: Segment, clauses: Filter, check_cancelled: Callable[[], None] = lambda: None
-) -> NDArray[np.bool_]:
-    """Return whether each row may match. This builds missing indexes. Any thread may call it."""
-    data, offsets, table = build_program(clauses)
-    mask = np.ones(len(segment.states), np.bool_)
-    for clause, (first, last, *_) in zip(clauses, table.tolist(), strict=True):
-        check_cancelled()
-        index = _ensure_index(segment, clause.index_key, [other.index_key for other in clauses])
-        strings = data, _select_boundaries(clause, offsets, first, last), clause.is_negated
-        marks = np.zeros(len(mask), np.bool_)
-        marks[list_rows(*index, *strings, len(index.rows))] = True
-        mask &= ~marks if clause.is_negated else marks
-    return mask
+    def read_directory(self, may_block: bool) -> Directory:
+        """Raises `CorruptDataError`, and unless it `may_block`, `BlockingIOError`."""
+        if self._directory is None:
+            file, offset = self.file, self.header_offset
+            read = file.read_at if may_block else file.try_read_at
+            if (data := read(offset, file.ref.byte_count - offset)) is None:
+                raise BlockingIOError
+            if xxh3_64_intdigest(data) != self.header_checksum:
+                raise file.report_damage("its header fails its checksum")
+            header = msgspec.msgpack.decode(data, type=_Header)
+            self._directory = Directory(
+                np.frombuffer(header.splitters, np.uint8),
+                np.frombuffer(header.splitter_offsets, np.int64),
+                np.frombuffer(header.first_postings, np.int64),
+                np.frombuffer(header.run_starts, np.int64),
+                FileBlocks(file, 0, BLOCK_BYTES, np.frombuffer(header.checksums, np.uint64)),
+            )
+        return self._directory
 
 
-def find_candidates(segment: Segment, clauses: Filter, max_count: int) -> Rows | None:
-    """Return at most `max_count` rows that include every match, if an index shows them quickly."""
-    data, offsets, table = build_program(clauses)
-    for clause, (first, last, *_) in zip(clauses, table.tolist(), strict=True):
-        index: FieldIndex | None = segment.field_indexes.get(clause.index_key)
-        if index is None or clause.is_negated:
-            if len(clause.boundaries) <= 2 * MAX_HASHED_SOURCES and (
-                sources := clause.list_sources()
-            ):
-                fields = map(encode_source_field, sources)
-                parts = [_find_source_rows(segment.columns, field) for field in fields]
-                if sum(map(len, parts)) <= max_count:
-                    return np.unique(np.concatenate(parts)).astype(np.int64)  # Hashes may repeat.
-        else:
-            strings = data, _select_boundaries(clause, offsets, first, last), False
-            rows = list_rows(*index, *strings, max_count)
-            if rows is not None:
-                _retain_index(segment, clause.index_key, index, segment.field_indexes)
-                return np.unique(rows)  # Several elements of one list may match.
-    return None
+def get_stored_index(segment: Segment) -> FieldIndex | None:
+    index: FieldIndex | None = segment.field_index
+    return index if index and index.is_stored else None
 
 
-def _select_boundaries(clause: Clause, offsets: Rows, first: int, last: int) -> Rows:
-    """Return the offsets of the `Program`'s strings that delimit `clause` in its index."""
-    return offsets[first + 2 : last + 1] if clause.times is None else offsets[last : last + 3]
+def estimate_stored_bytes(segment: Segment) -> int:
+    """Return the size of the index's file, also if that has yet to be built."""
+    if index := get_stored_index(segment):
+        return index.file.ref.byte_count
+    is_large = segment.encoded_bytes >= MIN_LARGE_BYTES
+    return is_large * segment.payload_bytes // _ESTIMATED_PAYLOAD_BYTES_PER_BYTE
 
 
-def _ensure_index(
-    segment: Segment, field: IndexKey, kept_fields: Collection[IndexKey]
-) -> FieldIndex:
-    index: FieldIndex = segment.field_indexes.get(field) or build_index(segment, field)
-    _retain_index(segment, field, index, kept_fields)
-    return index
+def lacks_index(segment: Segment, must_be_large: bool = False) -> bool:
+    if segment.field_index is not None or len(segment.states) < MIN_INDEXED_ROWS:
+        return False
+    return not must_be_large or segment.encoded_bytes >= MIN_LARGE_BYTES
 
 
-def _retain_index(
-    segment: Segment, field: IndexKey, index: FieldIndex, kept_fields: Collection[IndexKey]
-) -> None:
-    """Replace the dictionary rather than change it, so that no other thread needs a lock."""
-    if next(iter(segment.field_indexes), None) == field:
-        return
-    retained: dict[IndexKey, Any] = {}
-    free_bytes = MAX_BYTES_PER_ROW * len(segment.states)
-    for name, field_index in {field: index, **segment.field_indexes}.items():
-        byte_count = sum(array.nbytes for array in field_index)
-        has_capacity = byte_count <= free_bytes and len(retained) < MAX_INDEX_COUNT
-        if name == field or name in kept_fields or has_capacity:
-            retained[name] = field_index
-            free_bytes -= byte_count
-    segment.field_indexes = retained
+def ensure_index(segment: Segment, store: FileStore | None) -> None:
+    """Build the index, unless another thread does. This blocks, and reads every payload."""
+    with segment.index_lock:
+        if segment.field_index is None:
+            is_large = segment.encoded_bytes >= MIN_LARGE_BYTES
+            segment.field_index = _build_index(segment, store if is_large else None)
+
+
+def _build_index(segment: Segment, store: FileStore | None) -> FieldIndex:
+    if len(segment.states) >= 1 << ROW_BITS:
+        raise ValueError(f"a segment must have under 2^{ROW_BITS} rows, got {len(segment.states)}")
+    splitters = join_strings(_choose_splitters(segment))
+    writer = BlockWriter((store or MemoryFileStore()).create_file(), BLOCK_BYTES)
+    first_postings, run_starts, block_count = [], [0], 0
+    for postings in _sort_runs(segment, *splitters):
+        index = 0
+        while index < len(postings):
+            blocks = np.zeros(_WRITTEN_BLOCKS * BLOCK_BYTES, np.uint8)
+            firsts, index = encode_blocks(postings, index, blocks)
+            writer.write(blocks[: len(firsts) * BLOCK_BYTES])
+            first_postings.append(firsts)
+            block_count += len(firsts)
+        run_starts.append(block_count)
+    arrays = *splitters, np.concatenate(first_postings), np.array(run_starts), writer.finish()
+    header = msgspec.msgpack.encode(_Header(*(bytearray(array.data) for array in arrays)))
+    writer.file_writer.write(header)
+    file, checksum = writer.file_writer.finish(), xxh3_64_intdigest(header)
+    return FieldIndex(file, block_count * BLOCK_BYTES, checksum, store is not None)
+
+
+def _split_chunks(segment: Segment, rows: Rows) -> Iterator[Rows]:
+    offsets = compute_offsets(segment.arrays.payload_lengths[rows])
+    cuts = np.unique(offsets.searchsorted([*range(0, offsets[-1], _CHUNK_BYTES), offsets[-1]]))
+    return (rows[start:stop] for start, stop in itertools.pairwise(cuts.tolist()))
+
+
+def _choose_splitters(segment: Segment) -> list[bytes]:
+    row_count, samples = len(segment.states), list[bytes]()
+    sample_count = min(-(-row_count // _MIN_ROWS_PER_SAMPLE), _MAX_SAMPLE_ROWS)
+    for rows in _split_chunks(segment, np.arange(sample_count) * row_count // sample_count):
+        payloads = RowSelection.from_rows(segment, rows).read_payloads()
+        entries, offsets, *_ = parse_payloads(*payloads, 0)
+        # An odd step does not alternate with pairs, such as coordinates.
+        step = len(offsets) * sample_count // (len(rows) * MAX_SPLITTER_COUNT) | 1
+        spans = zip(offsets[:-1:step].tolist(), offsets[1::step].tolist(), strict=True)
+        data = entries[: offsets[-1]].tobytes()
+        samples += (data[start:stop] for start, stop in spans)
+    splitters: set[bytes] = set()
+    for entry, equal_entries in itertools.groupby(sorted(samples)):
+        # A sampled path, and a frequent value, share no bucket with another.
+        splitters.update((entry[:PATH_BYTES], entry[:PATH_BYTES] + b"\xff"))
+        splitters.update([entry, entry + b"\0"][: len(list(equal_entries))])
+    return sorted(splitters)[:: 1 + len(splitters) // MAX_SPLITTER_COUNT]
+
+
+def _sort_runs(segment: Segment, splitters: Bytes, splitter_offsets: Rows) -> Iterator[Rows]:
+    """Yield all postings in ascending arrays, each of which overwrites the previous one."""
+    capacity = max(_MIN_RUN_POSTINGS, segment.payload_bytes // _PAYLOAD_BYTES_PER_RUN_POSTING)
+    run, count = allocate_array(min(capacity, 2 * segment.payload_bytes), np.int64), 0
+    for rows in _split_chunks(segment, np.arange(len(segment.states))):
+        payloads = RowSelection.from_rows(segment, rows).read_payloads()
+        entries, offsets, entry_rows, words, lines, owners = parse_payloads(*payloads, rows.item(0))
+        for postings in (
+            hash_entries(entries, offsets, entry_rows, splitters, splitter_offsets),
+            words,
+            hash_words(fold_text(lines.decode()).encode(), owners),
+        ):
+            if count + len(postings) > len(run):
+                run[:count].sort()
+                yield run[:count]
+                count = 0
+            run[count : count + len(postings)] = postings
+            count += len(postings)
+    run[:count].sort()
+    yield run[:count]

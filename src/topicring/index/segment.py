@@ -27,7 +27,6 @@ from topicring.index.rows import copy_matrix_rows, find_live_span
 from topicring.index.search.searcher import SearchSegment
 from topicring.index.search.structure import MAX_HOT_DIMENSIONS, compute_structure_bytes
 from topicring.index.spans import Bytes, Spans
-from topicring.model.filters import IndexKey
 from topicring.model.vectors import Vectors
 from topicring.storage.files import StoredFile
 
@@ -99,16 +98,14 @@ class Segment:
         "dictionary",
         "dimensions",
         "encoded_bytes",
-        "field_indexes",
+        "field_index",
         "file_lock",
         "hot_bytes",
-        "missing_fields",
+        "index_lock",
         "payload_bytes",
-        "recent_fields",
         "rotation",
         "search_segment",
         "states",
-        "unindexed_work",
     )
 
     def __init__(
@@ -128,11 +125,8 @@ class Segment:
         self.cold = cold
         self.dictionary = dictionary  # None if the cold payloads are uncompressed.
         self.file_lock = threading.Lock()  # Held while its file is written.
-        self.field_indexes: dict[IndexKey, Any] = {}  # See `index.field_index`.
-        # The work of the searches that lacked an index, and the fields that the last one lacked.
-        self.unindexed_work = 0
-        self.missing_fields: tuple[IndexKey, ...] = ()
-        self.recent_fields: tuple[IndexKey, ...] = ()  # Of the last filters, latest first.
+        self.field_index: Any = None  # A `FieldIndex`, once it is built.
+        self.index_lock = threading.Lock()  # Held while it is.
         # These include the deleted rows.
         self.payload_bytes = int(arrays.payload_lengths.sum())
         self.encoded_bytes = len(states) * count_fixed_bytes(dimensions) + self.payload_bytes

@@ -19,7 +19,7 @@ from topicring.index.capture import Span, TableCapture, open_segments
 from topicring.index.columns import OUTSIDE_BOUNDS
 from topicring.index.compaction import Compaction
 from topicring.index.compression import Dictionary
-from topicring.index.field_index import is_indexing_due
+from topicring.index.field_index import estimate_stored_bytes, get_stored_index, lacks_index
 from topicring.index.hits import PendingHits, encode_hits
 from topicring.index.merge_policy import BULK_POLICY, MergePolicy, plan_merge
 from topicring.index.pending_search import PendingSearch
@@ -79,6 +79,7 @@ class DescriptorTable:
 
     def __init__(self, manifest: Manifest, segments: Iterable[Segment] = ()) -> None:
         self.is_searched = False  # Since the last flush. It keeps the buffer small.
+        self.is_filtered = False  # Since the compactor's last check. It keeps the field indexes.
         self._dimensions = manifest.dimensions
         self.is_wide = are_vectors_cold(manifest.dimensions)
         self._bounds = manifest.bounds
@@ -138,7 +139,8 @@ class DescriptorTable:
         return len(self._buffer.live_rows) + sum(segment.live_count for segment in self._segments)
 
     def list_files(self) -> list[StoredFile]:
-        return [file for segment in self._segments if (file := segment.cold.file)]
+        files = [file for segment in self._segments if (file := segment.cold.file)]
+        return files + [index.file for index in map(get_stored_index, self._segments) if index]
 
     def estimate_sizes(self) -> TableSizes:
         buffer = self._buffer
@@ -148,7 +150,7 @@ class DescriptorTable:
             file_bytes = segment.hot_bytes + segment.cold_bytes
             encoded += segment.scale_to_live_rows(segment.encoded_bytes)
             memory += segment.scale_to_live_rows(segment.hot_bytes)
-            stored += segment.scale_to_live_rows(file_bytes)
+            stored += segment.scale_to_live_rows(file_bytes + estimate_stored_bytes(segment))
         max_rows, max_bytes = get_segment_limits(self._dimensions)
         row_count = self.row_count
         share = 1 / max(1, row_count / max_rows, encoded / max_bytes)
@@ -275,10 +277,10 @@ class DescriptorTable:
             return self.try_search(query, interval, max_work)
         return result
 
-    def freeze_view(self) -> TableView:
-        """Capture the rows now. Any thread may then search them."""
+    def freeze_view(self, store: FileStore | None = None) -> TableView:
+        """Capture the rows now. Any thread may then search them, and write indexes to `store`."""
         self._flush_buffer()
-        return self._create_view(is_frozen=True)
+        return self._create_view(is_frozen=True, store=store)
 
     def is_any_within(self, vector: bytes, vector_data: bytes, radius: float) -> bool:
         """Return whether `search` would report a distance <= `radius` for any of `vector_data`."""
@@ -427,11 +429,16 @@ class DescriptorTable:
         files = [source.cold.file for source in compaction.sources if not source.live_count]
         return sum(file.ref.byte_count for file in files if file)
 
-    def list_segments_to_index(self) -> list[Segment]:
-        """Return the segments for `build_missing_indexes`."""
-        return list(filter(is_indexing_due, self._segments))
+    def find_unindexed_segment(self, must_be_large: bool) -> Segment | None:
+        """Return a segment for `ensure_index`. A search begins at the other end."""
+        return next((s for s in reversed(self._segments) if lacks_index(s, must_be_large)), None)
 
-    def _create_view(self, *, is_frozen: bool) -> TableView:
+    def has_unpersisted_index(self) -> bool:
+        """Return whether a restart would lose an index that takes reads of the disk to build."""
+        indexes = (get_stored_index(s) for s in self._segments if not s.is_resident)
+        return any(index and not index.is_persisted for index in indexes)
+
+    def _create_view(self, *, is_frozen: bool, store: FileStore | None = None) -> TableView:
         self.is_searched = True
         return TableView(
             self._segments,
@@ -440,6 +447,7 @@ class DescriptorTable:
             self._is_cosine,
             self._rotation,
             is_frozen=is_frozen,
+            store=store,
         )
 
     def _may_buffer_match(self, payload_prefix: bytes, source: str | None) -> bool:

@@ -1,21 +1,17 @@
-"""Kernels that read a payload's fields as value keys, and test them against a filter.
+"""Kernels that find a field in a payload, and read its elements as value keys.
 
 `model.filters` defines the keys. A payload is JSON as msgspec writes it: without whitespace, and
 with `\\u` escapes for control characters only.
 """
 
-import functools
 import itertools
 from collections.abc import Sequence
-from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
 from topicring.index.columns import Rows
-from topicring.index.spans import Bytes
-from topicring.index.times import convert_to_time_key
+from topicring.index.spans import Bytes, to_int64
 from topicring.model.descriptor import MAX_PAYLOAD_BYTES
 from topicring.model.filters import (
     EXPONENT_BIAS,
@@ -25,46 +21,16 @@ from topicring.model.filters import (
     STRING_TAG,
     TRUE_TAG,
     ZERO_TAG,
-    Filter,
 )
 
 BUFFER_BYTES = MAX_PAYLOAD_BYTES + 8  # For one payload, or one value key.
 NO_ELEMENT = -1
-# Testing a payload costs this many units of work, and one more for each of this many bytes.
-PAYLOAD_WORK = 8
-BYTES_PER_WORK = 16
 
 _SKIPPED_BYTES = 32
-_QUOTE, _BACKSLASH, _COMMA, _MINUS, _POINT, _ZERO, _NINE = b'"\\,-.09'
-_OPEN_LIST, _OPEN_OBJECT, _CLOSE_OBJECT = b"[{}"
+_QUOTE, _BACKSLASH, _MINUS, _POINT, _ZERO, _NINE = b'"\\-.09'
+COMMA, OPEN_LIST, OPEN_OBJECT, CLOSE_OBJECT, LETTER_N = b",[{}n"
 _LETTER_E, _LETTER_F, _LETTER_T, _LETTER_U = b"eftu"
 _UNESCAPED = np.frombuffer(bytes.maketrans(b"bfnrt", b"\b\f\n\r\t"), np.uint8)
-
-
-class Program(NamedTuple):
-    """A filter as arrays.
-
-    A clause's strings are its field's two parts, its boundaries, and those of its `times`, if any.
-    """
-
-    data: Bytes
-    offsets: Rows  # Of each string in `data`, and of the end.
-    # Each row: the first string, the one after the boundaries, is_negated, has_times, is_rfc_3339.
-    clauses: NDArray[np.int64]
-
-
-@functools.lru_cache(maxsize=8)
-def build_program(clauses: Filter) -> Program:
-    strings: list[bytes] = []
-    table = np.zeros((len(clauses), 5), np.int64)
-    for index, clause in enumerate(clauses):
-        first = len(strings)
-        strings += *clause.field, *clause.boundaries
-        table[index, :3] = first, len(strings), clause.is_negated
-        if clause.times is not None:
-            table[index, 3:] = True, clause.times.is_rfc_3339
-            strings += clause.times.start, clause.times.end
-    return Program(*join_strings(strings), table)
 
 
 def join_strings(strings: Sequence[bytes]) -> tuple[Bytes, Rows]:
@@ -74,7 +40,7 @@ def join_strings(strings: Sequence[bytes]) -> tuple[Bytes, Rows]:
 
 
 @compile_kernel(forceinline=True)
-def _find_closing_quote(text: Bytes, offset: int, stop: int) -> int:
+def find_closing_quote(text: Bytes, offset: int, stop: int) -> int:
     """Return the offset of the quote that ends a string, which has started before `offset`."""
     while True:
         while offset + _SKIPPED_BYTES <= stop:
@@ -101,13 +67,13 @@ def find_delimiter(text: Bytes, offset: int, stop: int) -> int:
     while offset < stop:
         byte = text[np.uint64(offset)]
         if byte == _QUOTE:
-            offset = _find_closing_quote(text, offset + 1, stop)
-        elif byte | 0x20 == _OPEN_OBJECT:  # Or a list.
+            offset = find_closing_quote(text, offset + 1, stop)
+        elif byte | 0x20 == OPEN_OBJECT:  # Or a list.
             depth += 1
-        elif byte | 0x20 == _CLOSE_OBJECT or byte == _COMMA:
+        elif byte | 0x20 == CLOSE_OBJECT or byte == COMMA:
             if depth == 0:
                 return offset
-            depth -= byte != _COMMA
+            depth -= byte != COMMA
         offset += 1
     return stop
 
@@ -124,31 +90,53 @@ def compare_bytes(
     return (left_stop - left_start) - (right_stop - right_start)
 
 
-@compile_kernel(forceinline=True)
-def find_field(text: Bytes, stop: int, data: Bytes, offsets: Rows, first: int) -> tuple[int, bool]:
-    """Return the offset of a clause's field's first element or NO_ELEMENT, and if it is a list."""
-    offset = 0
-    for part in range(first, first + 2):
-        start, end = offsets[part], offsets[part + 1]
+@compile_kernel()
+def find_value(
+    text: Bytes, offset: int, stop: int, data: Bytes, offsets: Rows, first: int, last: int
+) -> int:
+    """Return the offset of a field's value in the payload `text[offset:stop]`, or NO_ELEMENT.
+
+    The steps of the field are the strings `first` up to `last`. A null counts as absent.
+    """
+    for step in range(first, last):
+        start, end, byte = offsets[step], offsets[step + 1], text[offset]
         if start == end:
             break
+        if byte | 0x20 != OPEN_OBJECT:  # Nor a list.
+            return NO_ELEMENT
+        skipped_count = _read_index(data, start + 1, end - 2)
         offset += 1
-        while offset < stop and compare_bytes(
-            text, offset, min(offset + end - start, stop), data, start, end
+        while (
+            skipped_count
+            if byte == OPEN_LIST
+            else compare_bytes(text, offset, min(offset + end - start, stop), data, start, end)
         ):
-            offset = find_delimiter(text, offset, stop) + 1
-        offset += end - start
-        if offset >= stop:  # Only closing braces follow the metadata's last member.
-            return NO_ELEMENT, False
-    is_list = text[offset] == _OPEN_LIST
-    return offset + is_list, is_list
+            offset, skipped_count = find_delimiter(text, offset, stop) + 1, skipped_count - 1
+            if text[offset - 1] != COMMA:
+                return NO_ELEMENT
+        offset += 0 if byte == OPEN_LIST else end - start
+    is_absent = text[offset] == LETTER_N or text[offset] | 0x20 == CLOSE_OBJECT  # Or an empty list.
+    return NO_ELEMENT if is_absent else offset
 
 
 @compile_kernel(forceinline=True)
-def read_element(text: Bytes, start: int, stop: int, is_list: bool, key: Bytes) -> tuple[int, int]:
-    """Write the element's value key. Return its length, and the next offset or NO_ELEMENT.
+def _read_index(data: Bytes, start: int, stop: int) -> int:
+    """Return the list index that RFC 6901 reads in `data[start:stop]`, or -1."""
+    if not 0 < stop - start < 10 or (stop - start > 1 and data[start] == _ZERO):
+        return -1
+    index = 0
+    for offset in range(start, stop):
+        if not _ZERO <= data[offset] <= _NINE:
+            return -1
+        index = 10 * index + to_int64(data[offset]) - _ZERO
+    return index
 
-    A null, an object or a nested list has the empty key, which is in no interval.
+
+@compile_kernel()
+def read_element(text: Bytes, start: int, stop: int, key: Bytes) -> tuple[int, int]:
+    """Write the element's value key. Return its length, and the offset of the element's delimiter.
+
+    A null, an object or a list has the empty key, which is in no interval.
     """
     end = find_delimiter(text, start, stop)
     byte, length = text[start], 0
@@ -158,12 +146,17 @@ def read_element(text: Bytes, start: int, stop: int, is_list: bool, key: Bytes) 
         length = _encode_number(text, start, end, key)
     elif byte == _LETTER_T or byte == _LETTER_F:  # noqa: SIM109
         key[0], length = TRUE_TAG if byte == _LETTER_T else FALSE_TAG, 1
-    return length, end + 1 if is_list and text[end] == _COMMA else NO_ELEMENT
+    return length, end
 
 
 @compile_kernel(forceinline=True)
 def _encode_string(text: Bytes, offset: int, stop: int, key: Bytes) -> int:
-    key[0], length = STRING_TAG, 1
+    key[0], length, escape_count = STRING_TAG, 1, 0
+    for index in range(stop - offset):  # SIMD, for the many strings without an escape.
+        key[np.uint64(1 + index)] = character = text[np.uint64(offset + index)]
+        escape_count |= character == _BACKSLASH
+    if not escape_count:
+        return 1 + stop - offset
     while offset < stop:
         byte = np.int64(text[np.uint64(offset)])
         if byte == _BACKSLASH:
@@ -223,25 +216,3 @@ def bisect_strings(
         else:
             low = middle + 1
     return low
-
-
-@compile_kernel()
-def matches_filter(
-    text: Bytes, stop: int, data: Bytes, offsets: Rows, clauses: NDArray[np.int64], key: Bytes
-) -> bool:
-    """Return whether the payload `text[:stop]` satisfies a `Program`. `key` is scratch space."""
-    for clause in range(len(clauses)):
-        first, last = clauses[clause, 0], clauses[clause, 1]
-        offset, is_list = find_field(text, stop, data, offsets, first)
-        is_found = False
-        while offset != NO_ELEMENT and not is_found:
-            length, offset = read_element(text, offset, stop, is_list, key)
-            boundary = bisect_strings(key, offsets[0], length, data, offsets, first + 2, last)
-            is_found = (boundary - first) & 1 == 1
-            if is_found and clauses[clause, 3]:
-                length = convert_to_time_key(key, length, clauses[clause, 4] == 1)
-                boundary = bisect_strings(key, offsets[0], length, data, offsets, last, last + 2)
-                is_found = boundary == last + 1
-        if is_found == (clauses[clause, 2] == 1):
-            return False
-    return True

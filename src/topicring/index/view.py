@@ -1,50 +1,58 @@
-"""Searches with options, on a table's segments as they were at one time."""
+"""Searches with options, on a table's segments as they were at one time.
 
+*Work* is in units of 20 ns.
+"""
+
+import contextlib
+import itertools
+import math
 import sys
 from collections.abc import Iterable
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from topicring.curve.interval import Interval
 from topicring.curve.rotation import Rotation
 from topicring.index.columns import ColumnsList
-from topicring.index.field_index import (
-    estimate_build_work,
-    find_candidates,
-    is_indexing_due,
-    record_use,
-    request_index,
-    select_rows,
-)
-from topicring.index.filtered_search import append_matches
-from topicring.index.hits import NO_HITS, PendingHits, encode_hits
+from topicring.index.field_index import MIN_INDEXED_ROWS, ensure_index
+from topicring.index.field_lookup import BLOCK_WORK, RowLookup
+from topicring.index.filtered_search import count_clauses, extract_values, match_hits
+from topicring.index.hits import PendingHits, encode_hits
 from topicring.index.pending_search import MAX_PASS_SEARCHES, PendingSearch, run_searches
 from topicring.index.search.searcher import BEFORE_ALL_ROWS, HIT_DTYPE, Searcher
 from topicring.index.search.wide_searcher import WideSearch, WideSearcher
 from topicring.index.segment import Segment, are_vectors_cold
-from topicring.index.values import build_program
-from topicring.model.api import MAX_K
-from topicring.model.filters import Filter, IndexKey
-from topicring.model.query import Query
+from topicring.model.api import MAX_FACET_HITS, MAX_K, MAX_RESULT_BYTES
+from topicring.model.descriptor import get_source_field, select_metadata
+from topicring.model.filters import Filter
+from topicring.model.query import UNSENT_VALUES, Query
+from topicring.protocol.replica_messages import HITS_DECODER, RawHit
+from topicring.storage.errors import CorruptDataError, DiskFailedError
+from topicring.storage.files import FileStore
 
-# Reading every payload of a smaller segment takes about as long as a search.
-MIN_INDEXED_ROWS = 512
-# Reading one row in this many is about as fast as searching the tree for them.
-SPARSE_DIVISOR = 64
-MAX_CANDIDATE_COUNT = 4096  # Sorting them takes about 0.1 ms.
-# After this much work with one filter, masks cost less than testing more payloads. Half the work of
-# building the missing indexes is added, so that a filter which keeps 0.1% waits for no build.
-MAX_UNMASKED_WORK = 200_000
-_LOOKUP_WORK = 2_000
+# A search first tests payloads instead of a costly lookup, until that has cost as much.
+# Likewise for a missing index, until this share of its build's work.
+_BUILD_WAIT_SHARE = 1 / 4
+_BUILD_BYTES_PER_WORK = 4
+_POSTINGS_PER_BLOCK = 2048
+_PART_WORK = 300  # For each clause.
+_PAYLOAD_WORK = 20
+_TESTED_BYTES_PER_WORK = 16
 _COLD_READ_WORK = 300  # Of a cached payload.
 _DISK_READ_WORK = 3_000  # More, for each payload that was not.
 _PAGE_ROW_WORK = 40  # Of ordering and encoding a row of a page after the first.
+_PROJECTION_WORK = 100
 _MAX_PAGE_GROWTH = 8
 _MAX_PAGE_ROWS = 1 << 16
-# A page's payloads are read in parts of this size, or of k, so that few are read in vain.
-_PART_ROWS = 32
+# A page's payloads are read in parts of about k rows, so that few are read in vain.
+_MIN_PART_ROWS, _MAX_PART_ROWS = 32, 512
 _HIT_BYTES = HIT_DTYPE.itemsize
+
+
+class _WorkLimitError(Exception):
+    pass
 
 
 class FilteredHits(NamedTuple):
@@ -64,8 +72,10 @@ class TableView:
         rotation: Rotation | None,
         *,
         is_frozen: bool,
+        store: FileStore | None = None,
     ) -> None:
-        self.work = 0  # Of all searches so far, in the units of `index.filtered_search`.
+        """`search` writes large field indexes to `store`."""
+        self.work = 0  # Of all searches so far.
         self.is_cancelled = False  # Another thread may set it to end `search` early.
         self._vector_bytes = 4 * dimensions
         self._segments, self._columns, self._is_cosine = segments, columns, is_cosine
@@ -76,126 +86,99 @@ class TableView:
         ]
         self._searcher: Searcher | WideSearcher  # Of `_filtered`, once there is a `_filter`.
         self._filter: Filter | None = None
-        self._mask_due_work = sys.maxsize  # The value of `work` from which masks pay.
-        self._missing_fields: list[tuple[Segment, tuple[IndexKey, ...]]] = []
+        self._store = store
+        self._final_work = sys.maxsize  # The value of `work` at which the search gives up.
+        self._lookup_due_work = sys.maxsize  # That from which the skipped lookups pay.
+        self._unindexed_segments: list[Segment] = []  # Those whose index the filter would use.
 
-    def try_search(
-        self, query: Query, interval: Interval, max_work: int, may_block: bool = False
-    ) -> FilteredHits | None:
-        """Return None if this exceeds `max_work`, or if `search` is due to make masks.
+    def try_search(self, query: Query, interval: Interval, max_work: int) -> FilteredHits | None:
+        """Return None if this exceeds `max_work`, or if only `search` can do what it needs.
 
-        Unless it `may_block`, also return None if a payload is not cached, or the vectors are wide.
+        That is to read the disk, to build an index, or to scan wide vectors.
         """
         self._check_query(query)
-        if self._is_wide and not may_block:
+        if self._is_wide:
             return None
-        self._use_filter(query.filter)
-        if self.work > self._mask_due_work:
-            return None
-        first_work = self.work
-        try:
-            return self._find_hits(query, interval, first_work + max_work, may_block)
-        finally:  # A cancelled search counts too.
-            for segment, fields in self._missing_fields:
-                if not is_indexing_due(segment):
-                    segment.missing_fields = fields
-                segment.unindexed_work += self.work - first_work
+        self._final_work = self.work + max_work
+        # `search` raises a `CorruptDataError` again.
+        with contextlib.suppress(_WorkLimitError, BlockingIOError, CorruptDataError):
+            self._use_filter(query, may_block=False)
+            if self.work <= self._lookup_due_work:
+                return self._find_hits(query, interval, may_block=False)
+        return None
 
-    def _find_hits(
-        self, query: Query, interval: Interval, final_work: int, may_block: bool
-    ) -> FilteredHits | None:
+    def search(self, query: Query, interval: Interval) -> FilteredHits:
+        """Search without a limit. This blocks, and may build field indexes from every row."""
+        self._check_query(query)
+        self._final_work = sys.maxsize
+        self._use_filter(query, may_block=True)
+        self._final_work = self._lookup_due_work
+        with contextlib.suppress(_WorkLimitError):
+            return self._find_hits(query, interval, may_block=True)
+        self._final_work = self._lookup_due_work = sys.maxsize
+        for segment in self._unindexed_segments:
+            self._check_cancelled()
+            with contextlib.suppress(DiskFailedError):  # A full disk must not stop reads.
+                ensure_index(segment, self._store)
+        self._narrow_segments(query.filter, sys.maxsize, may_block=True)
+        return self._find_hits(query, interval, may_block=True)
+
+    def _find_hits(self, query: Query, interval: Interval, may_block: bool) -> FilteredHits:
         """Test growing pages of the nearest rows until `k` qualify."""
         k, after, page_rows = query.k, query.after or BEFORE_ALL_ROWS, query.k
-        matches, match_count, tested_count = NO_HITS, 0, 0
-        first_work, part_bytes = self.work, max(k, _PART_ROWS) * _HIT_BYTES
+        matches, tested_count, first_work = _Matches(query), 0, self.work
+        part_bytes = min(max(k, _MIN_PART_ROWS), _MAX_PART_ROWS) * _HIT_BYTES
         while True:
-            max_work = min(final_work - self.work, sys.maxsize)
+            self._add_work(0)
+            max_work = min(self._final_work - self.work, sys.maxsize)
             page = self._searcher.find_nearest_rows(
                 query.vector, page_rows, query.radius, interval, after, max_work
             )
-            self.work += self._searcher.get_work()
             hits = np.frombuffer(page := page or b"", HIT_DTYPE)
-            self.work += _PAGE_ROW_WORK * len(hits) if tested_count else 0
+            self._add_work(
+                self._searcher.get_work() + _PAGE_ROW_WORK * len(hits) * bool(tested_count)
+            )
+            if query.is_plain:
+                radius = hits.item(-1)[0] if len(hits) == k else query.radius
+                return FilteredHits(self._read_hits(page, may_block), radius)
             for start in range(0, len(page), part_bytes):
-                self._check_cancelled()
-                encoded = self._read_hits(page[start : start + part_bytes], final_work, may_block)
-                if encoded is None:
-                    return None
-                if query.filter or query.is_distinct:
-                    matches, match_count, part_count, work = append_matches(
-                        matches, encoded, k, query.is_distinct, *build_program(query.filter)
-                    )
-                    self.work += work
-                else:
-                    matches, match_count, part_count = encoded, len(hits), len(hits)
-                tested_count += part_count
-                if match_count == k:
-                    return FilteredHits(matches, hits.item(start // _HIT_BYTES + part_count - 1)[0])
-            if self.work > final_work:
-                return None
+                part = page[start : start + part_bytes]
+                self.work += matches.add_hits(
+                    self._read_hits(part, may_block), len(part) // _HIT_BYTES
+                )
+                if len(matches.hits) == k:
+                    return FilteredHits(msgspec.msgpack.encode(matches.hits), matches.hits[-1][0])
             if len(hits) < page_rows:
-                return FilteredHits(matches, query.radius)
+                return FilteredHits(msgspec.msgpack.encode(matches.hits), query.radius)
             distance, segment, row = hits.item(-1)
             after = distance, self._segments[segment].get_key(row)
+            tested_count, match_count = tested_count + len(hits), len(matches.hits)
             # Twice the rows that the share of matches so far predicts.
             page_rows = 2 * (k - match_count) * tested_count // max(match_count, 1) + k // 2
             # No more than the remaining work allows, at the cost of a row so far.
-            affordable_rows = (final_work - self.work) * tested_count // (self.work - first_work)
+            spare_work = max(self._final_work - self.work, 0)
+            affordable_rows = spare_work * tested_count // (self.work - first_work)
             max_rows = min(_MAX_PAGE_GROWTH * tested_count, affordable_rows + k, _MAX_PAGE_ROWS)
             page_rows = min(page_rows, max_rows)
 
-    def _read_hits(self, rows: bytes, final_work: int, may_block: bool) -> bytes | None:
-        """Return the encoded hits of `rows`, unless that needs the disk or too much work."""
+    def _read_hits(self, rows: bytes, may_block: bool) -> bytes:
+        """Return the encoded hits of `rows`."""
         encoded, gaps = encode_hits(self._columns, rows)
         pending = PendingHits(self._segments, encoded, gaps) if gaps else None
-        self.work += _COLD_READ_WORK * pending.missing_count if pending else 0
-        if self.work > final_work:
-            return None
+        self._add_work(_COLD_READ_WORK * pending.missing_count if pending else 0)
         if pending is None:
             return encoded
         if may_block:
             self.work += _DISK_READ_WORK * pending.load_payloads()
-        return bytes(pending.encoded) if pending.try_load() else None
-
-    def search(self, query: Query, interval: Interval) -> FilteredHits:
-        """Search without a limit. This blocks, and may build field indexes from every row."""
-        try:
-            return self._search_or_index(query, interval)
-        except TimeoutError:
-            # Otherwise every repetition could time out too, and no index would ever be finished.
-            for segment, fields in self._missing_fields:
-                request_index(segment, fields)
-            raise
-
-    def _search_or_index(self, query: Query, interval: Interval) -> FilteredHits:
-        self._use_filter(query.filter)
-        if self._missing_fields and (
-            result := self.try_search(query, interval, self._mask_due_work - self.work, True)
-        ):
-            return result
-        if self._mask_due_work < sys.maxsize:
-            for index, segment in enumerate(self._segments):
-                unmasked = self._filtered[index]
-                if len(segment.states) >= MIN_INDEXED_ROWS and unmasked.listed_rows is None:
-                    mask = select_rows(segment, query.filter, self._check_cancelled)
-                    is_sparse = np.count_nonzero(mask) <= len(mask) // SPARSE_DIVISOR
-                    self._filtered[index] = unmasked._replace(
-                        states=unmasked.states * mask,
-                        listed_rows=np.flatnonzero(mask) if is_sparse else None,
-                    )
-            self._searcher = self._create_searcher()
-            self._mask_due_work, self._missing_fields = sys.maxsize, []
-        self._check_cancelled()
-        result = self.try_search(query, interval, sys.maxsize, True)
-        if result is None:
-            raise RuntimeError("a search without a limit exceeded its limit")
-        return result
+        elif not pending.try_load():
+            raise BlockingIOError
+        return bytes(pending.encoded)
 
     def search_next(self, queries: Iterable[Query], interval: Interval) -> list[FilteredHits]:
         """Like `search`, for the first of `queries` and those after it that share its pass."""
         shared: list[Query] = []
         for query in queries:
-            is_plain = self._is_wide and not query.filter and not query.is_distinct
+            is_plain = self._is_wide and query.is_plain
             if not is_plain and not shared:
                 return [self.search(query, interval)]
             hit_count = query.k + sum(earlier.k for earlier in shared)
@@ -218,9 +201,10 @@ class TableView:
         return Searcher(self._filtered, self._is_cosine)
 
     def _check_query(self, query: Query) -> None:
-        if len(query.vector) != self._vector_bytes or not 1 <= query.k <= MAX_K:
+        max_k = MAX_FACET_HITS + 1 if query.facets else MAX_K
+        if len(query.vector) != self._vector_bytes or not 1 <= query.k <= max_k:
             raise ValueError(
-                f"a query must have a vector of {self._vector_bytes} bytes and k in 1..{MAX_K}, "
+                f"a query must have a vector of {self._vector_bytes} bytes and k in 1..{max_k}, "
                 f"got {len(query.vector)} bytes and k={query.k}"
             )
 
@@ -228,22 +212,88 @@ class TableView:
         if self.is_cancelled:
             raise TimeoutError("the search was cancelled")
 
-    def _use_filter(self, clauses: Filter) -> None:
-        if clauses is self._filter or clauses == self._filter:
-            return
-        self._filter, self._filtered, self._missing_fields = clauses, list(self._unfiltered), []
-        self._mask_due_work = self.work + MAX_UNMASKED_WORK if clauses else sys.maxsize
-        fields = dict.fromkeys(clause.index_key for clause in clauses)
+    def _add_work(self, work: int) -> None:
+        self._check_cancelled()
+        self.work += work
+        if self.work > self._final_work:
+            raise _WorkLimitError
+
+    def _use_filter(self, query: Query, may_block: bool) -> None:
+        if query.filter is not self._filter and query.filter != self._filter:
+            budget = self._compute_block_budget(query.k) if query.filter else 0
+            skipped_work = self._narrow_segments(query.filter, budget, may_block)
+            self._lookup_due_work = self.work + skipped_work if skipped_work else sys.maxsize
+
+    def _compute_block_budget(self, k: int) -> int:
+        """Return the size of a lookup that costs as much as testing payloads until `k` match.
+
+        The more postings it has, the sooner that is. For wide vectors, each page is another scan.
+        """
+        if self._is_wide or not self._segments:
+            return sys.maxsize
+        row_count = sum(len(segment.states) for segment in self._segments)
+        row_work = _PAYLOAD_WORK + _PAGE_ROW_WORK
+        row_work += 0 if self._segments[0].is_resident else _COLD_READ_WORK
+        return math.isqrt(k * row_count * row_work // (_POSTINGS_PER_BLOCK * BLOCK_WORK))
+
+    def _narrow_segments(self, clauses: Filter, block_budget: int, may_block: bool) -> int:
+        """Search only rows that may satisfy `clauses`. Return the work to exclude more of them."""
+        filtered, unindexed, skipped_work = list(self._unfiltered), [], 0
+        total_rows = sum(len(segment.states) for segment in self._segments)
         for index, segment in enumerate(self._segments if clauses else ()):
-            if len(segment.states) < MIN_INDEXED_ROWS:
-                continue
-            record_use(segment, fields)
-            self.work += _LOOKUP_WORK * min(len(clauses), 1 + len(segment.field_indexes))
-            sparse_count = MIN_INDEXED_ROWS + len(segment.states) // SPARSE_DIVISOR
-            max_count = min(sparse_count, MAX_CANDIDATE_COUNT)
-            if (rows := find_candidates(segment, clauses, max_count)) is not None:
-                self._filtered[index] = self._filtered[index]._replace(listed_rows=rows)
-            elif missing := tuple(field for field in fields if field not in segment.field_indexes):
-                self._missing_fields.append((segment, missing))
-                self._mask_due_work += estimate_build_work(segment, missing) // 2
+            if (row_count := len(segment.states)) >= MIN_INDEXED_ROWS:
+                budget = block_budget * row_count // total_rows
+                lookup = RowLookup(segment, budget, may_block, self._add_work)
+                filtered[index] = lookup.narrow_segment(filtered[index], clauses)
+                skipped_work += lookup.skipped_work
+                if lookup.needed_index:
+                    unindexed.append(segment)
+                    build_work = segment.payload_bytes // _BUILD_BYTES_PER_WORK
+                    skipped_work += int(_BUILD_WAIT_SHARE * build_work)
+        self._filter, self._filtered, self._unindexed_segments = clauses, filtered, unindexed
         self._searcher = self._create_searcher()
+        return skipped_work
+
+
+class _Matches:
+    """The first `k` hits that qualify for a query, with the payloads that it asks for."""
+
+    def __init__(self, query: Query) -> None:
+        self.hits: list[RawHit] = []
+        self._query = query
+        self._sources: set[bytes] = set()
+        self._value_bytes = 0
+
+    def add_hits(self, hit_data: bytes, hit_count: int) -> int:
+        """Test the encoded hits, which follow all earlier ones, and return the work."""
+        query, work = self._query, _PAYLOAD_WORK * hit_count
+        work += count_clauses(query.filter) * (_PART_WORK + len(hit_data) // _TESTED_BYTES_PER_WORK)
+        is_match = match_hits(query.filter, hit_data, np.ones(hit_count, np.bool_)).tolist()
+        if not any(is_match):
+            return work
+        hits = HITS_DECODER.decode(hit_data)
+        indices: Iterable[int] = itertools.compress(range(hit_count), is_match)
+        if query.is_distinct:
+            indices = (index for index in indices if self._add_source(hits[index][2]))
+        indices = list(itertools.islice(indices, query.k - len(self.hits)))
+        if query.facets:
+            values = extract_values(query.facets, hit_data)
+            self.hits += [
+                (*hits[index][:2], self._limit_values(values[index])) for index in indices
+            ]
+        elif query.fields is not None:
+            names = frozenset(query.fields)
+            self.hits += [(*hits[i][:2], select_metadata(hits[i][2], names)) for i in indices]
+        else:
+            self.hits += [hits[index] for index in indices]
+            return work
+        return work + _PROJECTION_WORK * len(indices)
+
+    def _add_source(self, payload: bytes) -> bool:
+        source_count = len(self._sources)
+        self._sources.add(get_source_field(payload))
+        return len(self._sources) > source_count
+
+    def _limit_values(self, values: bytes) -> bytes:
+        self._value_bytes += len(values)
+        return values if self._value_bytes <= MAX_RESULT_BYTES else UNSENT_VALUES

@@ -17,6 +17,9 @@ from topicring.model.manifest import Manifest
 
 DEFAULT_K = 20
 MAX_K = 1_000
+MAX_FACET_K = 10_000
+MAX_FACET_HITS = 100_000  # Within `max_distance`, if there is no `k`.
+MAX_FACET_COUNT = 16
 MAX_RANGES = 1_000_000
 MAX_FIELD_COUNT = 256
 # Of one query's descriptors. 1,000 of those that release 0.5 stored always fit.
@@ -65,16 +68,25 @@ _OPERATORS_SCHEMA = {
         **{name: {"type": "array", "items": _VALUE_SCHEMA} for name in ("in", "not_in")},
         **dict.fromkeys(("gt", "gte", "lt", "lte"), _BOUND_SCHEMA),
         "prefix": {"type": "string"},
+        "words": {"type": "string", "description": "The text has all these words, in any case."},
+        "exists": {"type": "boolean", "description": "The field is present and not null."},
     },
     "minProperties": 1,
     "additionalProperties": False,
 }
+FILTER_KEY_PATTERN = r"^(publisher$|source$|metadata[./])"
+_ANY_OF_SCHEMA = {
+    "type": "array",
+    "description": "Only for the key any_of: filters, of which one must hold.",
+    "items": {"type": "object", "additionalProperties": True},
+}
 # Only a description: `model.filters` validates, so that its errors can name the condition.
 _FILTER_SCHEMA = Meta(
-    description="Conditions that must all hold. A plain value means equality.",
+    description="Conditions that must all hold. A plain value means equality. A key is publisher, "
+    "source, metadata.NAME, a JSON Pointer such as metadata/a/b, or any_of.",
     extra_json_schema={
-        "propertyNames": {"pattern": r"^(publisher$|source$|metadata\.)"},
-        "additionalProperties": {"anyOf": [_VALUE_SCHEMA, _OPERATORS_SCHEMA]},
+        "propertyNames": {"pattern": f"{FILTER_KEY_PATTERN}|^any_of$"},
+        "additionalProperties": {"anyOf": [_VALUE_SCHEMA, _OPERATORS_SCHEMA, _ANY_OF_SCHEMA]},
     },
 )
 _FIELDS_SCHEMA = Meta(

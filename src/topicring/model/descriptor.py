@@ -9,7 +9,7 @@ import itertools
 import re
 import reprlib
 import struct
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from decimal import Context, Decimal
 
 import msgspec
@@ -35,6 +35,15 @@ _NON_BRACKETS = bytes(set(range(256)) - set(b"[]{}"))
 _MAX_NUMBER_EXPANSION = 5  # The encoder writes 1e15 with 18 bytes.
 _ID_PATTERN = re.compile(rf"[0-9a-fA-F]{{{2 * KEY_BYTES}}}")
 _UINT32 = struct.Struct("<I")
+
+
+class _Payload(msgspec.Struct, gc=False):
+    publisher: msgspec.Raw
+    source: msgspec.Raw
+    metadata: dict[str, msgspec.Raw]
+
+
+_PAYLOAD_DECODER = msgspec.json.Decoder(_Payload)
 
 
 def validate_publisher(name: object) -> None:
@@ -180,6 +189,18 @@ def count_metadata_bytes(payloads: bytes, start: int, stop: int) -> int:
     """Return the size of the metadata of the payload `payloads[start:stop]`."""
     member = b',"metadata":'  # Every quote inside the source follows a backslash.
     return stop - len(b"}") - payloads.index(member, start, stop) - len(member)
+
+
+def get_source_field(payload: bytes) -> bytes:
+    """A publisher has no comma, and a quote inside a source is escaped."""
+    return payload[payload.index(b",") : payload.index(b',"metadata":')]
+
+
+def select_metadata(data: bytes, names: Container[str]) -> bytes:
+    """Return the payload with only those top-level metadata keys. A value keeps its stored text."""
+    payload = _PAYLOAD_DECODER.decode(data)
+    payload.metadata = {name: text for name, text in payload.metadata.items() if name in names}
+    return msgspec.json.encode(payload)
 
 
 def encode_source_field(source: str) -> bytes:

@@ -2,45 +2,47 @@
 
 A value key is a byte string that sorts like its value: a type tag, then the UTF-8 of a string, or
 the decimal exponent and digits of a number. So 2 equals 2.0, no integer is rounded, and each
-operator is a set of key intervals. `index.values` derives the same keys from stored payloads.
+comparison is a set of key intervals. `index.values` derives the same keys from stored payloads.
 A bound that is a time gives an interval of the time keys of `model.times` instead.
 """
 
+import re
 import reprlib
 from decimal import Decimal
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 
 from topicring.model.errors import InvalidRequestError, TooLargeError
 from topicring.model.misspellings import find_expected_format
 from topicring.model.times import ALL_TIME_KEYS, parse_time
+from topicring.model.words import split_words
 
-MAX_CONDITION_COUNT = 16
-MAX_LISTED_VALUE_COUNT = 1_000  # In all `in` and `not_in` lists of one filter.
+MAX_CONDITION_COUNT = 16  # In one object.
+# These four count over a filter and all its alternatives.
+MAX_TOTAL_CONDITION_COUNT = 64  # An empty alternative counts as one.
+MAX_LISTED_VALUE_COUNT = 1_000
+MAX_WORD_COUNT = 64
 MAX_FILTER_BYTES = 64 << 10
+MAX_ANY_OF_DEPTH = 4
+MAX_POINTER_DEPTH = 16
 
 FALSE_TAG, TRUE_TAG, NEGATIVE_TAG, ZERO_TAG, POSITIVE_TAG, STRING_TAG = range(1, 7)
 EXPONENT_BIAS = 1 << 15
+ALL_KEYS = bytes([FALSE_TAG]), bytes([STRING_TAG + 1])
 
-_OPERATORS = ("in", "not_in", "gt", "gte", "lt", "lte", "prefix")
+_OPERATORS = ("in", "not_in", "gt", "gte", "lt", "lte", "prefix", "words", "exists")
 _NUMBER_KEYS = bytes([NEGATIVE_TAG]), bytes([STRING_TAG])
 _STRING_KEYS = bytes([STRING_TAG]), bytes([STRING_TAG + 1])
-_ALL_KEYS = bytes([FALSE_TAG]), bytes([STRING_TAG + 1])
 _TIME_FORMATS = {
     "utc": 'an RFC 3339 time with an offset, such as {"utc": "2024-03-01T12:00:00Z"}',
     "time": 'an ISO 8601 date or time, such as {"time": "2024-03-01"}',
 }
+_INVALID_ESCAPE_PATTERN = re.compile("~(?![01])")
 
-# A member of the payload, and a member of that or b"". Each is JSON text up to the colon.
-Field = tuple[bytes, bytes]
-
-
-class IndexKey(NamedTuple):
-    """Identifies an index: that on the value keys of `field`, or that on its time keys."""
-
-    field: Field
-    is_time: bool
+# The steps from a payload to a value. Each is the JSON text of a member's name, and a colon. In a
+# list, that name is an index. Protocol version 5 needs two steps, so the second may be b"".
+Field = tuple[bytes, ...]
 
 
 class TimeInterval(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -49,32 +51,48 @@ class TimeInterval(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_rfc_3339: bool  # No other spelling of a time matches.
 
 
+class TextTest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, tag=0):
+    """The element must also be a text that is a time in `times`, if given, and has all `words`."""
+
+    times: TimeInterval | None
+    words: tuple[bytes, ...]  # A result of `split_words`.
+
+
+class Existence(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, tag=1):
+    """The clause has no boundaries, and tests whether its field is present and not null."""
+
+    is_present: bool
+
+
+class AnyOf(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, tag=2):
+    """The clause has no field and no boundaries, and holds if one of `filters` does."""
+
+    filters: "tuple[tuple[Clause, ...], ...]"
+
+
 class Clause(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
     """Holds if any element of `field` is in an interval or, if `is_negated`, if none is."""
 
     field: Field
     boundaries: tuple[bytes, ...]  # Ascending: the start and the exclusive end of each interval.
-    # True negates the clause. With a TimeInterval, the element must also be a time within it.
-    # Protocol version 5 refuses only the latter, whereas it would refuse a fourth field always.
-    modifier: bool | TimeInterval
+    # True negates the clause. Protocol version 5 refuses only the structs, whereas it would refuse
+    # a fourth field always.
+    modifier: bool | TextTest | Existence | AnyOf
 
     @property
     def is_negated(self) -> bool:
-        return self.modifier is True
+        modifier = self.modifier
+        return not modifier.is_present if isinstance(modifier, Existence) else modifier is True
 
     @property
-    def times(self) -> TimeInterval | None:
-        return None if isinstance(self.modifier, bool) else self.modifier
-
-    @property
-    def index_key(self) -> IndexKey:
-        return IndexKey(self.field, self.times is not None)
+    def needs_version_6(self) -> bool:
+        return len(self.field) != 2 or not isinstance(self.modifier, bool)
 
     def list_sources(self) -> list[str] | None:
         """Return the sources of which a match must have one, if the clause lists them."""
-        starts, ends = self.boundaries[::2], self.boundaries[1::2]
-        if self.field[0] != b'"source":' or self.is_negated:
+        if self.field[0] != b'"source":' or self.modifier is not False:
             return None
+        starts, ends = self.boundaries[::2], self.boundaries[1::2]
         if any(end != start + b"\0" for start, end in zip(starts, ends, strict=True)):
             return None
         return [key[1:].decode() for key in starts if key[0] == STRING_TAG]
@@ -88,62 +106,120 @@ def compile_filter(conditions: dict[str, Any]) -> Filter:
 
     Raises InvalidRequestError or TooLargeError.
     """
-    if len(conditions) > MAX_CONDITION_COUNT:
-        raise TooLargeError(
-            f"filter must have at most {MAX_CONDITION_COUNT} conditions, got {len(conditions)}"
-        )
-    value_count = sum(
-        len(operand)
-        for condition in conditions.values()
-        if isinstance(condition, dict)
-        for operand in condition.values()
-        if isinstance(operand, list)
-    )
-    if value_count > MAX_LISTED_VALUE_COUNT:
-        raise TooLargeError(
-            f"filter must list at most {MAX_LISTED_VALUE_COUNT} values, got {value_count}"
-        )
-    clauses = [_compile_condition(name, condition) for name, condition in conditions.items()]
+    clauses = _Compiler().compile_conditions(conditions, "filter", 0)
     if (byte_count := len(msgspec.json.encode(conditions))) > MAX_FILTER_BYTES:
         raise TooLargeError(f"filter must be at most {MAX_FILTER_BYTES} bytes, got {byte_count}")
-    return tuple(clause for conjunction in clauses for clause in conjunction)
-
-
-def _compile_condition(name: str, condition: Any) -> list[Clause]:
-    field, path = _parse_field(name), f"filter[{reprlib.repr(name)}]"
-    if not isinstance(condition, dict):
-        if not isinstance(condition, str | int | float):
-            raise InvalidRequestError(
-                f"{path} must be a string, a number, a boolean or an object such as "
-                f'{{"in": [...]}}, got {_format_value(condition)}'
-            )
-        condition = {"in": [condition]}
-    if not condition or not condition.keys() <= set(_OPERATORS):
-        raise InvalidRequestError(
-            f"{path} must have one or more of the operators {', '.join(_OPERATORS)}, "
-            f"got {reprlib.repr(list(condition))}"
-        )
-    clauses, (start, end), listed_keys = [], _ALL_KEYS, None
-    times = None
-    for operator, operand in condition.items():
-        operand_path = f"{path}.{operator}"
-        if operator == "not_in":
-            clauses.append(
-                Clause(field, _list_boundaries(_encode_list(operand, operand_path)), True)
-            )
-        elif operator == "in":
-            listed_keys = _encode_list(operand, operand_path)
-        elif operator != "prefix" and isinstance(operand, dict) and "text" not in operand:
-            times = _add_time_bound(times, operator, operand, operand_path)
-        else:
-            low, high = _find_interval(operator, operand, operand_path)
-            start, end = max(start, low), min(end, high)
-    if listed_keys is not None:
-        keys = [key for key in listed_keys if start <= key < end]
-        clauses.append(Clause(field, _list_boundaries(keys), times or False))
-    elif len(condition) > len(clauses):
-        clauses.append(Clause(field, (start, end) if start < end else (), times or False))
     return clauses
+
+
+class _Compiler:
+    """Counts the parts of one filter, and refuses it at the first part beyond a limit."""
+
+    def __init__(self) -> None:
+        self._counts = dict.fromkeys(("conditions", "values", "words"), 0)
+
+    def compile_conditions(self, conditions: dict[str, Any], path: str, depth: int) -> Filter:
+        if len(conditions) > MAX_CONDITION_COUNT:
+            raise TooLargeError(
+                f"{path} must have at most {MAX_CONDITION_COUNT} conditions, got {len(conditions)}"
+            )
+        self._count_parts("conditions", max(len(conditions), 1), MAX_TOTAL_CONDITION_COUNT)
+        clauses = []
+        for name, condition in conditions.items():
+            if name == "any_of":
+                clauses.append(self._compile_any_of(condition, f"{path}.any_of", depth + 1))
+            else:
+                field = parse_field(name, f"a key of {path}")
+                clauses += self._compile_condition(
+                    field, condition, f"{path}[{reprlib.repr(name)}]"
+                )
+        return tuple(clauses)
+
+    def _count_parts(self, kind: str, count: int, limit: int) -> None:
+        self._counts[kind] += count
+        if self._counts[kind] > limit:
+            raise TooLargeError(
+                f"filter must have at most {limit} {kind} in all, got {self._counts[kind]} or more"
+            )
+
+    def _compile_any_of(self, alternatives: Any, path: str, depth: int) -> Clause:
+        if depth > MAX_ANY_OF_DEPTH:
+            raise TooLargeError(f"filter must nest any_of at most {MAX_ANY_OF_DEPTH} levels deep")
+        filters = []
+        for index, conditions in enumerate(_check_list(alternatives, path)):
+            if not isinstance(conditions, dict):
+                raise InvalidRequestError(
+                    f'{path}[{index}] must be a filter such as {{"publisher": "a"}}, '
+                    f"got {_format_value(conditions)}"
+                )
+            filters.append(self.compile_conditions(conditions, f"{path}[{index}]", depth))
+        return Clause((), (), AnyOf(tuple(filters)))
+
+    def _compile_condition(self, field: Field, condition: Any, path: str) -> list[Clause]:
+        if not isinstance(condition, dict):
+            if not isinstance(condition, str | int | float):
+                raise InvalidRequestError(
+                    f"{path} must be a string, a number, a boolean or an object such as "
+                    f'{{"in": [...]}}, got {_format_value(condition)}'
+                )
+            return [Clause(field, _list_boundaries([encode_key(condition, path)]), False)]
+        if not condition or not condition.keys() <= set(_OPERATORS):
+            raise InvalidRequestError(
+                f"{path} must have one or more of the operators {', '.join(_OPERATORS)}, "
+                f"got {reprlib.repr(list(condition))}"
+            )
+        clauses, (start, end), listed_keys = [], ALL_KEYS, None
+        times: TimeInterval | None = None
+        words: tuple[bytes, ...] = ()
+        for operator, operand in condition.items():
+            operand_path = f"{path}.{operator}"
+            if operator == "not_in":
+                boundaries = _list_boundaries(self._encode_list(operand, operand_path))
+                clauses.append(Clause(field, boundaries, True))
+            elif operator == "exists":
+                clauses.append(Clause(field, (), _parse_existence(operand, operand_path)))
+            elif operator == "in":
+                listed_keys = self._encode_list(operand, operand_path)
+            elif operator == "words":
+                words = self._parse_words(operand, operand_path)
+            elif operator != "prefix" and isinstance(operand, dict) and "text" not in operand:
+                times = _add_time_bound(times, operator, operand, operand_path)
+            else:
+                low, high = _find_interval(operator, operand, operand_path)
+                start, end = max(start, low), min(end, high)
+        modifier = TextTest(times, words) if times or words else False
+        if listed_keys is not None:
+            keys = [key for key in listed_keys if start <= key < end]
+            clauses.append(Clause(field, _list_boundaries(keys), modifier))
+        elif len(condition) > len(clauses):
+            clauses.append(Clause(field, (start, end) if start < end else (), modifier))
+        return clauses
+
+    def _encode_list(self, operand: Any, path: str) -> list[bytes]:
+        self._count_parts("values", len(_check_list(operand, path)), MAX_LISTED_VALUE_COUNT)
+        return sorted({encode_key(value, f"{path}[{i}]") for i, value in enumerate(operand)})
+
+    def _parse_words(self, operand: Any, path: str) -> tuple[bytes, ...]:
+        if isinstance(operand, str) and len(operand) > MAX_FILTER_BYTES:
+            raise TooLargeError(f"{path} must be at most {MAX_FILTER_BYTES} bytes")
+        if not isinstance(operand, str) or not (words := split_words(operand)):
+            raise InvalidRequestError(
+                f"{path} must be a string with a letter or a digit, got {_format_value(operand)}"
+            )
+        self._count_parts("words", len(words), MAX_WORD_COUNT)
+        return words
+
+
+def _check_list(operand: Any, path: str) -> list[Any]:
+    if not isinstance(operand, list):
+        raise InvalidRequestError(f"{path} must be a list, got {_format_value(operand)}")
+    return operand
+
+
+def _parse_existence(operand: Any, path: str) -> Existence:
+    if not isinstance(operand, bool):
+        raise InvalidRequestError(f"{path} must be true or false, got {_format_value(operand)}")
+    return Existence(operand)
 
 
 def _add_time_bound(
@@ -172,21 +248,35 @@ def _apply_bound(
     return intervals[operator]
 
 
-def _parse_field(name: str) -> Field:
+def parse_field(name: str, path: str) -> Field:
+    """Return the field of the filter key `name`, which an error calls `path`."""
     if name in ("publisher", "source"):
         return b'"%b":' % name.encode(), b""
     if name.startswith("metadata."):
-        return b'"metadata":', msgspec.json.encode(name.removeprefix("metadata.")) + b":"
-    raise InvalidRequestError(
-        f"a key of filter must be publisher, source or metadata.NAME, got {reprlib.repr(name)}"
-    )
+        steps = [name.removeprefix("metadata.")]
+    elif name.startswith("metadata/"):
+        if name.count("/") > MAX_POINTER_DEPTH:
+            raise TooLargeError(
+                f"{path} must have at most {MAX_POINTER_DEPTH} slashes, got {reprlib.repr(name)}"
+            )
+        if _INVALID_ESCAPE_PATTERN.search(name):
+            raise InvalidRequestError(
+                f"{path} must write ~ as ~0 and a name's / as ~1, got {reprlib.repr(name)}"
+            )
+        steps = [step.replace("~1", "/").replace("~0", "~") for step in name.split("/")[1:]]
+    else:
+        raise InvalidRequestError(
+            f"{path} must be publisher, source, metadata/NAME/NAME or metadata.NAME, "
+            f"got {reprlib.repr(name)}"
+        )
+    return b'"metadata":', *(msgspec.json.encode(step) + b":" for step in steps)
 
 
 def _find_interval(operator: str, operand: Any, path: str) -> tuple[bytes, bytes]:
     if operator == "prefix":
         if not isinstance(operand, str):
             raise InvalidRequestError(f"{path} must be a string, got {_format_value(operand)}")
-        key = _encode_key(operand, path)
+        key = encode_key(operand, path)
         return key, key + b"\xff"  # UTF-8 has no such byte.
     if isinstance(operand, dict) and len(operand) == 1 and isinstance(operand["text"], str):
         operand = operand["text"]
@@ -199,22 +289,16 @@ def _find_interval(operator: str, operand: Any, path: str) -> tuple[bytes, bytes
             f"{path} is {operand!r}, which would be compared as text; write {expected_format}, "
             f"or {msgspec.json.encode({'text': operand}).decode()} for the order of text"
         )
-    key = _encode_key(operand, path)
+    key = encode_key(operand, path)
     all_keys = _STRING_KEYS if isinstance(operand, str) else _NUMBER_KEYS
     return _apply_bound(operator, (key, key + b"\0"), all_keys)
-
-
-def _encode_list(operand: Any, path: str) -> list[bytes]:
-    if not isinstance(operand, list):
-        raise InvalidRequestError(f"{path} must be a list, got {_format_value(operand)}")
-    return sorted({_encode_key(value, f"{path}[{index}]") for index, value in enumerate(operand)})
 
 
 def _list_boundaries(sorted_keys: list[bytes]) -> tuple[bytes, ...]:
     return tuple(boundary for key in sorted_keys for boundary in (key, key + b"\0"))
 
 
-def _encode_key(value: Any, path: str) -> bytes:
+def encode_key(value: Any, path: str) -> bytes:
     if isinstance(value, str):
         return bytes([STRING_TAG]) + value.encode()
     if isinstance(value, bool):

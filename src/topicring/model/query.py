@@ -4,16 +4,34 @@ import math
 
 import msgspec
 
-from topicring.model.filters import Filter
+from topicring.model.filters import Field, Filter
+
+# In place of the values of a facet's hit, once those of the nearer hits have filled a reply.
+UNSENT_VALUES = b"?"
 
 
-class Query(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
+class Query(
+    msgspec.Struct,
+    frozen=True,
+    array_like=True,
+    omit_defaults=True,
+    forbid_unknown_fields=True,
+    gc=False,
+):
     vector: bytes  # Canonical little-endian float32.
     k: int
     radius: float = math.inf  # Inclusive.
     is_distinct: bool = False  # Only the first qualifying descriptor of each source.
     after: tuple[float, bytes] | None = None  # A (distance, key) that every hit must exceed.
     filter: Filter = ()
+    # These two need protocol version 6, and change only the hits' payloads.
+    fields: tuple[str, ...] | None = None  # The top-level metadata keys that a payload keeps.
+    facets: tuple[Field, ...] = ()  # A payload becomes a line with the JSON text of each.
+
+    @property
+    def is_plain(self) -> bool:
+        """Whether a replica needs to look into no payload."""
+        return not (self.filter or self.is_distinct or self.facets) and self.fields is None
 
 
 class ClientQuery(Query, frozen=True, kw_only=True, gc=False):
@@ -24,4 +42,5 @@ class ClientQuery(Query, frozen=True, kw_only=True, gc=False):
 
     def build_replica_query(self, radius: float) -> Query:
         """Return the query for a request, which carries its filter separately."""
-        return Query(self.vector, self.k, radius, self.is_distinct, self.after)
+        options = self.is_distinct, self.after, (), self.fields, self.facets
+        return Query(self.vector, self.k, radius, *options)

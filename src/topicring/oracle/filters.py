@@ -4,8 +4,10 @@ Decode it with `parse_float=Decimal`. A float stands for its shortest digits, as
 """
 
 import datetime
+import itertools
 import operator
 import re
+import unicodedata
 from collections.abc import Callable, Mapping
 from decimal import Decimal
 from typing import Any
@@ -31,10 +33,15 @@ _Time = tuple[int | Decimal, ...]
 def matches_filter(conditions: Mapping[str, Any], descriptor: Mapping[str, Any]) -> bool:
     """`descriptor` has those of `publisher`, `source` and `metadata` that `conditions` names."""
     for key, condition in conditions.items():
-        member, separator, name = key.partition(".")
-        value = descriptor[member].get(name) if separator else descriptor[member]
+        if key == "any_of":
+            if not any(matches_filter(alternative, descriptor) for alternative in condition):
+                return False
+            continue
+        value = get_value(key, descriptor)
         elements = value if isinstance(value, list) else [value]
         operators = dict(condition) if isinstance(condition, dict) else {"in": [condition]}
+        if operators.pop("exists", value is not None) != (value is not None):
+            return False
         excluded = operators.pop("not_in", ())
         if any(_apply_operator("in", element, excluded) for element in elements):
             return False
@@ -46,7 +53,27 @@ def matches_filter(conditions: Mapping[str, Any], descriptor: Mapping[str, Any])
     return True
 
 
+def get_value(key: str, descriptor: Mapping[str, Any]) -> Any:
+    """Return the value that the filter key `key` names, or None."""
+    steps = key.split(".", 1)
+    if key.startswith("metadata/"):
+        steps = [step.replace("~1", "/").replace("~0", "~") for step in key.split("/")]
+    value: Any = descriptor
+    for step in steps:
+        if isinstance(value, list):
+            value = {str(index): element for index, element in enumerate(value)}
+        value = value.get(step) if isinstance(value, Mapping) else None
+    return value
+
+
+def _list_words(text: str) -> set[str]:
+    groups = itertools.groupby(unicodedata.normalize("NFKC", text).casefold(), str.isalnum)
+    return {"".join(characters) for is_word, characters in groups if is_word}
+
+
 def _apply_operator(name: str, element: Any, operand: Any) -> bool:
+    if name == "words":
+        return isinstance(element, str) and _list_words(operand) <= _list_words(element)
     if name == "in":
         return any(_compare_values(operator.eq, element, item) for item in operand)
     if not isinstance(operand, dict):

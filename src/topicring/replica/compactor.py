@@ -1,4 +1,4 @@
-"""Runs the table's merges one at a time, and its index builds; large ones in a thread."""
+"""Runs the table's merges and index builds one at a time; large ones in a thread."""
 
 import functools
 import logging
@@ -6,7 +6,7 @@ import math
 from collections.abc import Awaitable, Callable
 
 from topicring.index.compaction import Compaction
-from topicring.index.field_index import build_missing_indexes
+from topicring.index.field_index import ensure_index, lacks_index
 from topicring.index.merge_policy import BULK_POLICY, IDLE_POLICY, STEADY_POLICY, MergePolicy
 from topicring.index.segment import Segment
 from topicring.index.table import DescriptorTable
@@ -32,6 +32,10 @@ MAX_INLINE_ROWS = 512
 MAX_REPLACED_BYTES = 64 << 20
 # A failed merge delays the next by this multiple of its duration, since it may fail again.
 RETRY_DELAY_FACTOR = 10
+# For this long after a filter, every segment gets a field index. Otherwise only large ones do, and
+# only while the range is quiet, so that a first filter need not wait and no other request pays.
+FILTER_MEMORY = 3600.0
+BULK_FILTER_MEMORY = 60.0
 
 
 class Compactor:
@@ -49,8 +53,9 @@ class Compactor:
         self._request_checkpoint = request_checkpoint
         self._is_serving_queries = is_serving_queries
         self._tasks = TaskSet(is_critical=False)
-        self._is_running = self._is_indexing = False
-        self._has_failed = False  # The retry waits for the next `check_idle_table`.
+        self._is_running = False
+        self._filter_time = -math.inf
+        self._is_paused = False  # The next job waits for the next `check_idle_table`.
         self._retry_time = -math.inf
         self._failure = ""  # The last one that was logged.
         self._written_count = 0  # Since the last periodic check.
@@ -79,13 +84,20 @@ class Compactor:
     def check_table(self) -> None:
         """Start a merge if the table needs one."""
         self._unchecked_count = 0
-        if self._is_running or self._has_failed:
+        if self._is_running or self._is_paused:
             return
         table, policy = self._get_table(), self._choose_policy()
         if (compaction := table.plan_compaction(policy)) is not None:
             self._is_running = True
-            self._tasks.spawn(self._run_compaction(table, compaction))
-        self._is_compact = policy is IDLE_POLICY and compaction is None
+            self._tasks.spawn(self._run_job(lambda: self._merge_segments(table, compaction)))
+        elif segment := self._find_unindexed_segment(table):
+            self._is_running = True
+            self._tasks.spawn(self._run_job(lambda: self._index_segment(segment)))
+        elif policy is IDLE_POLICY and table.has_unpersisted_index():
+            self._is_running = True
+            self._tasks.spawn(self._run_job(self._persist_indexes))
+        is_idle = policy is IDLE_POLICY and not self._is_running
+        self._is_compact = is_idle and not table.find_unindexed_segment(must_be_large=True)
 
     def check_idle_table(self) -> None:
         """Called every few seconds: merge more thoroughly as the writes slow down."""
@@ -95,12 +107,12 @@ class Compactor:
             extension = self._runtime.rng.uniform(0, MAX_BULK_EXTENSION)
             self._bulk_end_time = self._runtime.get_time() + extension
         self._previous_written_count, self._written_count = self._written_count, 0
+        if (table := self._get_table()).is_filtered:
+            self._filter_time = self._runtime.get_time()
+            self._is_compact = table.is_filtered = False
         if not self._is_compact and self._runtime.get_time() >= self._retry_time:
-            self._has_failed = False
+            self._is_paused = False
             self.check_table()
-        if not self._is_indexing and (segments := self._get_table().list_segments_to_index()):
-            self._is_indexing = True
-            self._tasks.spawn(self._build_indexes(segments))
 
     def _choose_policy(self) -> MergePolicy:
         if self._runtime.get_time() < self._bulk_end_time:
@@ -111,37 +123,49 @@ class Compactor:
         is_steady = row_count <= MAX_STEADY_ROWS and self._is_serving_queries()
         return STEADY_POLICY if is_steady else BULK_POLICY
 
-    async def _build_indexes(self, segments: list[Segment]) -> None:
-        build_indexes = functools.partial(build_missing_indexes, segments)
-        try:
-            await self._runtime.run_at_low_priority(build_indexes)
-        except (CorruptDataError, DiskFailedError) as error:
-            self._log_failure(error)
-        finally:
-            self._is_indexing = False
+    def _is_filter_recent(self) -> bool:
+        memory = BULK_FILTER_MEMORY if self._choose_policy() is BULK_POLICY else FILTER_MEMORY
+        return self._runtime.get_time() < self._filter_time + memory
 
-    async def _run_compaction(self, table: DescriptorTable, compaction: Compaction) -> None:
+    def _find_unindexed_segment(self, table: DescriptorTable) -> Segment | None:
+        if self._is_filter_recent():
+            return table.find_unindexed_segment(must_be_large=False)
+        is_quiet = self._choose_policy() is IDLE_POLICY and not self._is_serving_queries()
+        return table.find_unindexed_segment(must_be_large=True) if is_quiet else None
+
+    async def _index_segment(self, segment: Segment) -> None:
+        await self._runtime.run_in_worker(functools.partial(ensure_index, segment, self._store))
+
+    async def _persist_indexes(self) -> None:
+        self._is_paused = True  # A checkpoint may be postponed, so the next try must wait.
+        await self._request_checkpoint()
+
+    async def _merge_segments(self, table: DescriptorTable, compaction: Compaction) -> None:
+        try:
+            is_resident = all(source.is_resident for source in compaction.sources)
+            if is_resident and compaction.source_row_count <= MAX_INLINE_ROWS:
+                compaction.run()
+            else:
+                await self._runtime.run_in_worker(functools.partial(compaction.run, self._store))
+            if (merged := compaction.merged) and lacks_index(merged) and self._is_filter_recent():
+                await self._index_segment(merged)  # Before any search can miss the index.
+        finally:
+            self._replaced_bytes += table.finish_compaction(compaction)
+
+    async def _run_job(self, job: Callable[[], Awaitable[None]]) -> None:
         start_time = self._runtime.get_time()
         try:
-            try:
-                is_resident = all(source.is_resident for source in compaction.sources)
-                if is_resident and compaction.source_row_count <= MAX_INLINE_ROWS:
-                    compaction.run()
-                else:
-                    run = functools.partial(compaction.run, self._store)
-                    await self._runtime.run_in_worker(run)
-            finally:
-                self._replaced_bytes += table.finish_compaction(compaction)
+            await job()
             if self._replaced_bytes >= MAX_REPLACED_BYTES:
                 self._replaced_bytes = 0
                 await self._request_checkpoint()
         except (CorruptDataError, DiskFailedError) as error:
             # The rows stay in their segments. The store repairs damage, and deletions free space.
             now = self._runtime.get_time()
-            self._has_failed, self._retry_time = True, now + RETRY_DELAY_FACTOR * (now - start_time)
+            self._is_paused, self._retry_time = True, now + RETRY_DELAY_FACTOR * (now - start_time)
             self._log_failure(error)
         except Exception:
-            self._has_failed = True
+            self._is_paused = True
             raise
         finally:
             self._is_running = False

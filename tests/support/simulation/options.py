@@ -10,6 +10,8 @@ class OptionSource:
         self._client = client
         self._metric = exchange.manifest.metric
         self._rng = exchange.scheduler.create_rng("options")
+        self._version_6_rng = exchange.scheduler.create_rng("version 6 options")
+        self._exchange = exchange
 
     def draw_queries(self, choose_key):
         """Return the (vector, k, options) of one query, or of a batch."""
@@ -27,7 +29,7 @@ class OptionSource:
             compute_squared_distances(other_vector, vector), self._metric
         )
         if rng.random() < 0.7:
-            options["filter"] = self._draw_filter(key)
+            options["filter"] = self._extend_filter(self._draw_filter(key), key)
         if rng.random() < 0.3:
             options["max_distance"] = rng.choice((float(distance), 0.0, math.inf))
         if rng.random() < 0.4:
@@ -35,6 +37,22 @@ class OptionSource:
         elif rng.random() < 0.4:
             options["after"] = rng.choice(((0.0, key), (float(distance), other_key)))
         return options
+
+    def _extend_filter(self, conditions, key):
+        """Add conditions that a peer of the previous release cannot evaluate."""
+        has_older_node = any(node.version < 6 for node in self._exchange.nodes.values())
+        if has_older_node or self._exchange.older_names or self._version_6_rng.random() < 0.5:
+            return conditions
+        words = {"source": {"words": self._client.origins[key][1][:40]}}
+        pointers = {name.replace(".", "/"): value for name, value in conditions.items()}
+        return self._version_6_rng.choice(
+            [
+                conditions | words,
+                {"any_of": [pointers, words]},
+                pointers | {"metadata/request/0": {"exists": False}},
+                {"metadata/request": {"exists": True}, "any_of": [conditions]},
+            ]
+        )
 
     def _draw_filter(self, key):
         """Each write gives `request` a random hexadecimal value, and so may change what matches."""

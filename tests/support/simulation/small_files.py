@@ -4,6 +4,7 @@ import contextlib
 from unittest import mock
 
 from tests.support.segment_files import use_small_segments
+from topicring.index import field_index, view
 from topicring.raft.core import tracker
 from topicring.raft.driver import checkpoints, download, driver
 from topicring.replica import sealer
@@ -16,6 +17,8 @@ MISS_RATE = 0.3
 def use_small_files():
     with (
         use_small_segments(),
+        mock.patch.multiple(field_index, MIN_INDEXED_ROWS=16, MIN_LARGE_BYTES=15_000),
+        mock.patch.object(view, "MIN_INDEXED_ROWS", 16),
         mock.patch.multiple(record_run, MAX_PART_COUNT=16, MAX_ROW_COUNT=200),
         mock.patch.multiple(sealer, MIN_COMPRESSED_BYTES=20_000, MIN_SEALED_BYTES=300),
         mock.patch.object(checkpoints, "MIN_CHECKPOINT_COST", 48 << 10),

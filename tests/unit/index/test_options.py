@@ -9,10 +9,9 @@ import pytest
 
 from tests.support.reference_table import ReferenceTable
 from tests.support.segment_files import RecordingStore
-from tests.support.tables import build_table
+from tests.support.tables import build_indexes, build_table
 from topicring.curve.interval import KEY_SPACE, Interval
-from topicring.index import field_index
-from topicring.index.field_buckets import MAX_ELEMENT_COUNT, MAX_SPLITTER_BYTES
+from topicring.index.field_terms import MAX_ENTRY_BYTES
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.errors import InvalidRequestError, TooLargeError
@@ -27,6 +26,31 @@ NUMBERS = [0, -0.0, 1, 1.0, -1, 10, 100, 0.1, 0.05, -0.12, -0.125, -0.1, 1.5, 20
 NUMBERS += [2**53, 2**53 + 1, -(2**63), 10**30, 1e16, 10**16, 5e-324, -1.7e308, 123456.789]
 STRINGS = ["", "a", "ab", "b", "1", "true", 'a"b', "a\\", "a\n", "a\0", "\x1f", "é", "\uffff", "😀"]
 STRINGS += [',"x":1', "]}", "a,b", "a\x7f", "abcdef", "abcdef\0", "abcdefg", "abcdefgh"]
+STRINGS += [
+    "Sea-ice",
+    "sea_ice b",
+    "ice\nsea",
+    "\uff33EA\u2014Stra\xdfe",
+    "e\u0301 a",
+    "strasse 海",
+]
+STRINGS += ["\u0130 \ufb01 \u2474", "=\u0338a", "2020", "2020-03-01T10:00:00Z"]
+WORDS = [
+    "sea",
+    "ICE sea",
+    "a",
+    "ab",
+    "b a",
+    "É",
+    "STRASSE",
+    "海",
+    "i",
+    "fi 1",
+    "2020",
+    "abcdef",
+    "x",
+]
+POINTERS = ["x", "x/x", "x/y", "x/y/0", "x/0", "x/0/0", "x/2/x", "x/1", "y/01", "y/-", "y/0/a~1~0"]
 SCALARS = [*NUMBERS, *STRINGS, True, False]
 NAMES = ["x", "y", "x.y", "", 'q"', "source", "é"]
 SOURCES = [*filter(str.isprintable, STRINGS[1:]), ',"metadata":', "a,", *map(str, range(60))]
@@ -34,8 +58,12 @@ PUBLISHERS = ["a", "ab", "b"]
 
 
 def draw_value(rng):
-    others = [None, {"x": 1, "y": ["a"]}, [], [[1], None, {"x": 1}, "a"], rng.sample(SCALARS, 3)]
-    return rng.choice(SCALARS if rng.random() < 0.7 else others)
+    kind, count = rng.random(), rng.randint(0, 3)
+    if kind < 0.65:
+        return rng.choice([*SCALARS, None, None, None])
+    if kind < 0.85:
+        return [draw_value(rng) for _ in range(count)]
+    return {name: draw_value(rng) for name in rng.sample(["x", "y", "0", "01", "a/~"], count)}
 
 
 def draw_condition(rng):
@@ -43,15 +71,21 @@ def draw_condition(rng):
         "in": rng.sample(SCALARS, rng.choice([0, 2, 25])),
         "not_in": rng.sample(SCALARS, rng.choice([0, 2, 25])),
         "prefix": rng.choice(STRINGS),
+        "words": rng.choice(WORDS),
+        "exists": rng.random() < 0.5,
         **{name: rng.choice(NUMBERS + STRINGS) for name in ("gt", "gte", "lt", "lte")},
     }
     operators = dict(rng.sample(sorted(operands.items()), rng.choice([1, 1, 2])))
     return rng.choice([rng.choice(SCALARS), operators, operators])
 
 
-def draw_filter(rng):
+def draw_filter(rng, depth=0):
     keys = ["publisher", "source", "metadata.absent", *(f"metadata.{name}" for name in NAMES)]
-    return {key: draw_condition(rng) for key in rng.sample(keys, rng.choice([0, 1, 1, 1, 2]))}
+    keys += rng.sample([f"metadata/{pointer}" for pointer in POINTERS], 5)
+    conditions = {key: draw_condition(rng) for key in rng.sample(keys, rng.choice([0, 1, 1, 1, 2]))}
+    if depth < 2 and rng.random() < 0.2:
+        conditions["any_of"] = [draw_filter(rng, depth + 1) for _ in range(rng.randint(0, 3))]
+    return conditions
 
 
 def upsert_rows(rng, manifest, tables, count):
@@ -151,13 +185,8 @@ def test_random_options_on_wide_vectors(metric):
     assert max(result_counts) > 1
 
 
-def build_indexes(table, conditions):
-    [(segment, *_)] = table.capture().spans
-    field_index.select_rows(segment, compile_filter(conditions))
-
-
 def count_indexed_hits(table, conditions):
-    build_indexes(table, conditions)
+    build_indexes(table)
     view, query = table.freeze_view(), Query(bytes(8), 1000, filter=compile_filter(conditions))
     selection = view.search(query, KEY_SPACE)
     view.work += 1 << 40  # Masks are due.
@@ -165,22 +194,20 @@ def count_indexed_hits(table, conditions):
     return len(decode_hits(selection))
 
 
-def test_a_field_is_indexed_once_its_searches_have_cost_as_much():
-    table = build_table([{"n": row % 200} for row in range(20_000)])
-    query = Query(bytes(8), 5, filter=compile_filter({"metadata.n": 7}))
-    expected = table.freeze_view().search(query, KEY_SPACE)
-    assert not table._segments[0].field_indexes
-    assert not table.list_segments_to_index()
-    for _ in range(50):
-        assert table.freeze_view().search(query, KEY_SPACE) == expected
-    assert table.try_search(query, KEY_SPACE, 3000) is None
-    field_index.build_missing_indexes(table.list_segments_to_index())
-    assert table.try_search(query, KEY_SPACE, 3000) == expected
-    assert not table.list_segments_to_index()
+def test_an_index_keeps_every_match_of_random_filters():
+    rng = random.Random(0)
+    metadata = [{name: draw_value(rng) for name in rng.sample(NAMES, 4)} for _ in range(1000)]
+    table, counts = build_table(metadata), set()
+    for _ in range(600):
+        descriptors = ({"publisher": "a", "source": "source", "metadata": m} for m in metadata)
+        conditions = draw_filter(rng)
+        counts.add(count := sum(matches_filter(conditions, each) for each in descriptors))
+        assert count_indexed_hits(table, conditions) == count, conditions
+    assert len(counts) > 60
 
 
 def test_values_that_differ_after_the_length_of_a_splitter():
-    rng, prefix = random.Random(0), "x" * (MAX_SPLITTER_BYTES - 3)
+    rng, prefix = random.Random(0), "x" * (MAX_ENTRY_BYTES - 12)
     values = [prefix + "".join(rng.choices("ab", k=rng.randrange(5))) for _ in range(900)]
     table = build_table([{"x": value} for value in values])
     for value in sorted(set(values)):
@@ -199,11 +226,10 @@ def test_an_index_bounds_the_work_of_a_selective_filter():
     query = Query(bytes(8), 100, filter=compile_filter({"metadata.n": 7}))
     assert table.try_search(query, KEY_SPACE, 30_000) is None
     assert len(decode_hits(table.freeze_view().search(query, KEY_SPACE))) == 20
-    field_index.build_missing_indexes(table.list_segments_to_index())
     view = table.freeze_view()
     assert len(decode_hits(view.search(query, KEY_SPACE))) == 20
-    assert view.work < 4000
-    assert len(decode_hits(table.try_search(query, KEY_SPACE, 2000))) == 20
+    assert view.work < 5000
+    assert len(decode_hits(table.try_search(query, KEY_SPACE, 5000))) == 20
     query = Query(bytes(8), 100, filter=compile_filter({"metadata.list": {"lt": -19_990}}))
     assert len(decode_hits(view.search(query, KEY_SPACE))) == 9
 
@@ -211,14 +237,14 @@ def test_an_index_bounds_the_work_of_a_selective_filter():
 def test_a_row_with_several_matching_elements_is_listed_once():
     table = build_table([{"list": [row % 500, row % 500, 0.5 + row % 500]} for row in range(2000)])
     query = Query(bytes(8), 100, filter=compile_filter({"metadata.list": {"lt": 1}}))
-    build_indexes(table, {"metadata.list": 0})
+    build_indexes(table)
     hits = decode_hits(table.freeze_view().search(query, KEY_SPACE))
     assert len(hits) == 4
-    assert decode_hits(table.try_search(query, KEY_SPACE, 1000)) == hits
+    assert decode_hits(table.try_search(query, KEY_SPACE, 5000)) == hits
 
 
 def test_an_index_covers_every_element_of_a_long_list():
-    lengths = [1, 2, MAX_ELEMENT_COUNT - 1, MAX_ELEMENT_COUNT, MAX_ELEMENT_COUNT + 1, 50] * 100
+    lengths = [1, 2, 31, 32, 33, 50] * 100
     table = build_table([{"x": list(range(length))} for length in lengths])
     for value in range(-1, 51):
         holder_count = sum(0 <= value < length for length in lengths)
@@ -236,19 +262,7 @@ def test_listed_sources_need_no_index():
     hits = decode_hits(table.freeze_view().search(query, KEY_SPACE))
     assert {json.loads(hit[2])["source"] for hit in hits} == set(sources[:3])
     assert decode_hits(table.try_search(query, KEY_SPACE, 3000)) == hits
-    assert not any(segment.field_indexes for segment in table._segments)
-
-
-def test_the_indexes_of_a_segment_are_bounded():
-    table = build_table([{f"f{n}": row % 7 for n in range(30)} for row in range(1000)])
-    for number in range(30):
-        build_indexes(table, {f"metadata.f{number}": 6})
-        query = Query(bytes(8), 1000, filter=compile_filter({f"metadata.f{number}": 6}))
-        assert len(decode_hits(table.freeze_view().search(query, KEY_SPACE))) == 142
-    [segment] = table._segments
-    assert compile_filter({"metadata.f29": 6})[0].index_key in segment.field_indexes
-    arrays = [array for index in segment.field_indexes.values() for array in index]
-    assert sum(array.nbytes for array in arrays) <= 1000 * field_index.MAX_BYTES_PER_ROW
+    assert not any(segment.field_index for segment in table._segments)
 
 
 @pytest.mark.parametrize(
@@ -265,6 +279,15 @@ def test_the_indexes_of_a_segment_are_bounded():
         ({"not_in": ["a"]}, None, True),
         ({"not_in": ["a"], "prefix": ""}, None, False),
         ({"prefix": "CC"}, "CC-BY", True),
+        ({"words": "ice SEA"}, "Arctic sea-ice extent", True),
+        ({"words": "sea ice"}, ["sea", "ice"], False),
+        ({"words": "sea"}, "seas", False),
+        ({"words": "era5"}, "\uff25\uff32\uff21\uff15_hourly", True),
+        ({"words": "2020"}, 2020, False),
+        ({"words": "ice", "prefix": "a"}, ["a b", "ice"], False),
+        ({"exists": True}, [], True),
+        ({"exists": True}, None, False),
+        ({"exists": False}, False, False),
     ],
 )
 def test_documented_semantics(condition, value, is_match):
@@ -289,22 +312,22 @@ def test_documented_semantics(condition, value, is_match):
         ({"source": {"prefix": 1}}, "prefix must be a string"),
         ({f"metadata.{n}": 1 for n in range(17)}, "at most 16 conditions"),
         ({"source": {"in": list(range(1001))}}, "at most 1000 values"),
+        ({"source": {"words": " - "}}, "a string with a letter or a digit"),
+        ({"source": {"words": " ".join(map(str, range(65)))}}, "at most 64 words"),
+        ({"source": {"exists": 1}}, "exists must be true or false"),
+        ({"any_of": {"source": "a"}}, "any_of must be a list"),
+        ({"any_of": [{}, "a"]}, r"any_of\[1\] must be a filter"),
+        ({"any_of": [{"any_of": [{"year": 1}]}]}, r"a key of filter.any_of\[0\].any_of\[0\]"),
+        ({"any_of": [{}] * 64}, "at most 64 conditions"),
+        (json.loads('{"any_of": [' * 5 + "]}" * 5), "at most 4 levels"),
+        ({"metadata/a~2": 1}, "~0"),
+        ({"metadata" + "/a" * 17: 1}, "at most 16 slashes"),
         ({"source": "a" * 70_000}, "at most 65536 bytes"),
     ],
 )
 def test_invalid_filters_are_refused(conditions, message):
     with pytest.raises((InvalidRequestError, TooLargeError), match=message):
         compile_filter(conditions)
-
-
-def test_repeated_filter_on_several_lists_builds_no_index_again(monkeypatch):
-    table = build_table([{name: list(range(20)) for name in "abc"} for _ in range(1000)])
-    [(segment, *_)] = table.capture().spans
-    clauses = compile_filter({f"metadata.{name}": 1 for name in "abc"})
-    field_index.select_rows(segment, clauses)
-    monkeypatch.setattr(field_index, "build_index", lambda *_: pytest.fail("an index was rebuilt"))
-    assert field_index.find_candidates(segment, clauses, 10**6) is not None
-    assert field_index.select_rows(segment, clauses).all()
 
 
 def test_duplicate_vectors_are_not_all_read():

@@ -4,13 +4,14 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from tests.support import tables
 from tests.support.segment_files import use_small_segments
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
-from topicring.replica.compactor import Compactor
+from topicring.replica.compactor import FILTER_MEMORY, Compactor
 from topicring.storage.errors import CorruptDataError, DiskFullError
 from topicring.storage.files import MemoryFileStore
 
@@ -100,3 +101,34 @@ async def test_failed_compaction_is_reported_and_retried_at_the_next_periodic_ch
     compactor.check_idle_table()
     await asyncio.sleep(0)
     assert len(table._segments) == 1
+
+
+@pytest.mark.parametrize("is_serving_queries", [False, True])
+async def test_large_segment_of_a_quiet_range_gets_a_stored_index(is_serving_queries):
+    table, store = tables.build_table([{"text": "x" * 1000}] * 9000), MemoryFileStore()
+    table.capture().persist(store)
+    contents = []
+
+    async def request_checkpoint():
+        contents.append(table.capture().persist(store))
+
+    compactor = Compactor(
+        FailingRuntime(), lambda: table, store, request_checkpoint, lambda: is_serving_queries
+    )
+    for _ in range(3):
+        compactor.check_idle_table()
+        await run_tasks()
+    assert [len(content.files) for content in contents] == ([] if is_serving_queries else [2])
+
+
+async def test_merge_builds_an_index_only_after_a_recent_filter():
+    table = build_table(4)
+    compactor = create_compactor(runtime := FailingRuntime(), table)
+    for table.is_filtered, has_index in ((True, True), (False, True), (False, False)):
+        table.delete(table.scan(KEY_SPACE, 1500).key_data, None)
+        compactor.check_table()
+        compactor.check_idle_table()
+        await run_tasks()
+        [segment] = table._segments
+        assert (segment.live_count, bool(segment.field_index)) == (len(segment.states), has_index)
+        runtime.now += 0.6 * FILTER_MEMORY

@@ -36,7 +36,7 @@ from topicring.replica.state.pending import PendingCommands
 from topicring.runtime.tasks import cancel_tasks
 from topicring.storage.errors import CorruptDataError, DiskFailedError
 
-# In the units of `index.filtered_search`: 0.5 to 1 ms.
+# In the units of `index.view`: 0.5 to 1 ms.
 SLICE_WORK = 30_000
 # Each view holds a byte for each row, and keeps merged segments from being freed.
 MAX_VIEW_COUNT = 32
@@ -77,6 +77,7 @@ _Attempted = SelectReply | Redirect | DeferredFilteredSearch
 class FilteredSearchService:
     def __init__(self, context: ReplicaContext) -> None:
         self._runtime = context.runtime
+        self._store = context.disk.files
         self._overload = context.endpoint.overload
         self._view_count = 0
         self._clients: dict[int, _ClientState] = {}  # Those that hold views.
@@ -134,6 +135,7 @@ class FilteredSearchService:
         if interval is None:
             return Redirect(records)
         reply = SelectReply(interval, [], records)
+        state.table.is_filtered |= any(request.filters.values())
         if len(request.queries) == 1:
             query = _restore_query(request, 0)
             if filtered_hits := state.table.try_search(query, interval, SLICE_WORK):
@@ -147,7 +149,8 @@ class FilteredSearchService:
         writes = [command for command in pending if isinstance(command, Write)]
         if writes and waits_for_writes:
             return None
-        view, pending = state.table.freeze_view(), PendingCommands(writes)  # A frozen copy.
+        view = state.table.freeze_view(self._store)
+        pending = PendingCommands(writes)  # A frozen copy.
 
         def is_affected(vector: bytes, filtered_hits: FilteredHits) -> bool:
             view.work += sum(write.row_count for write in writes)

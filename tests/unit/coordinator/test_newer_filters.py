@@ -1,4 +1,4 @@
-"""A time bound is refused while a range that it needs has a live member of release 0.5.0."""
+"""A newer condition is refused while a range that it needs has a live member of release 0.5.0."""
 
 import pytest
 from msgspec.structs import replace
@@ -11,14 +11,20 @@ from topicring.model.ring import RangeLoad
 from topicring.protocol.replica_messages import SelectReply
 
 TEXT_QUERY = ClientQuery(bytes(16), 1, filter=compile_filter({"metadata.at": {"gt": "2024"}}))
-TIME_QUERY = ClientQuery(
-    bytes(16), 1, filter=compile_filter({"metadata.at": {"gt": {"time": "2024"}}})
-)
+NEWER_FILTERS = [
+    {"metadata.at": {"gt": {"time": "2024"}}},
+    {"source": {"words": "ice"}},
+    {"metadata.at": {"exists": True}},
+    {"any_of": [{"publisher": "a"}]},
+    {"metadata/a/b": 1},
+]
 
 
+@pytest.mark.parametrize("conditions", NEWER_FILTERS)
 @pytest.mark.parametrize(("version", "is_live"), [(5, True), (5, False), (6, True)])
 @run_in_virtual_time
-async def test_only_the_time_bound_of_a_batch_is_refused(version, is_live):
+async def test_only_the_newer_filter_of_a_batch_is_refused(version, is_live, conditions):
+    query = ClientQuery(bytes(16), 1, filter=compile_filter(conditions))
     exchange = FakeExchange(range_count=1)
     members = [
         replace(member, peer=replace(member.peer, version=version if member.id == 5 else 6))
@@ -30,11 +36,11 @@ async def test_only_the_time_bound_of_a_batch_is_refused(version, is_live):
     exchange.endpoint._handle_call = lambda peer, method, request: SelectReply(
         request.interval, [b"\x90"] * len(request.queries)
     )
-    text_answer, time_answer = await exchange.coordinator.query_many([TEXT_QUERY, TIME_QUERY], 2.0)
+    text_answer, newer_answer = await exchange.coordinator.query_many([TEXT_QUERY, query], 2.0)
     assert text_answer.missing == []
     if version == 5 and is_live:
-        assert isinstance(time_answer, InvalidRequestError)
-        assert "upgrade g0-4" in str(time_answer)
+        assert isinstance(newer_answer, InvalidRequestError)
+        assert "upgrade g0-4" in str(newer_answer)
         assert [len(call.request.queries) for call in exchange.endpoint.calls] == [1]
     else:
-        assert time_answer.missing == []
+        assert newer_answer.missing == []

@@ -1,0 +1,152 @@
+"""A field index is stored, survives a restart, is verified, and bounds the work of filters."""
+
+import numpy as np
+import pytest
+
+from tests.support.segment_files import RecordingStore
+from tests.support.tables import build_indexes, build_table
+from topicring.curve.interval import KEY_SPACE
+from topicring.index import capture, field_index, view
+from topicring.index.table import DescriptorTable
+from topicring.model.batch import build_batch
+from topicring.model.filters import compile_filter
+from topicring.model.keys import sort_unique_keys
+from topicring.model.manifest import Manifest
+from topicring.model.query import Query
+from topicring.protocol.replica_messages import HITS_DECODER
+from topicring.storage.errors import CorruptDataError, DiskFailedError
+
+ROW_COUNT = 20_000
+MANIFEST = Manifest(exchange_id="test", dimensions=2)
+SLICE_WORK = 30_000
+
+
+def build_query(conditions, k=20):
+    return Query(bytes(8), k, filter=compile_filter(conditions))
+
+
+def count_hits(result):
+    return len(HITS_DECODER.decode(result.encoded_hits))
+
+
+RARE_QUERY = build_query({"metadata.title": {"words": "w17"}})
+
+
+def build_large_table():
+    metadata = [
+        {
+            "title": f"Sea ice, W{row % 2000} \u0416{row % 4000}",
+            "place": {"code": row % 5000, "tags": [f"t{row % 2500}"]},
+            "licence": "CC0" if row % 2000 else "MIT",
+            "text": "padding " * 40,
+            **({} if row % 4000 else {"rare": {}}),
+            **({"common": row % 3} if row % 4000 else {}),
+        }
+        for row in range(ROW_COUNT)
+    ]
+    return build_table(metadata)
+
+
+@pytest.fixture(scope="module")
+def stored_content():
+    table, store = build_large_table(), RecordingStore()
+    build_indexes(table, store)
+    content = table.capture().persist(store)
+    assert set(content.files) == set(table.list_files()) and len(content.files) == 2
+    return content
+
+
+@pytest.mark.parametrize(
+    ("conditions", "expected_count"),
+    [
+        ({"metadata.title": {"words": "w17 sea"}}, 10),
+        ({"metadata.title": {"words": "\u043617"}}, 5),
+        ({"metadata.text": {"words": "w17"}}, 0),
+        ({"metadata/place/code": 7}, 4),
+        ({"metadata/place/code": {"gte": 10, "lt": 13}}, 12),
+        ({"metadata/place/tags/0": "t5"}, 8),
+        ({"metadata.rare": {"exists": True}}, 5),
+        ({"metadata.common": {"exists": False}}, 5),
+        ({"metadata.absent": {"gte": 0}}, 0),
+        ({"metadata.licence": {"not_in": ["CC0"]}}, 10),
+        ({"any_of": [{"metadata.licence": "MIT"}, {"metadata/place/code": 7}]}, 14),
+    ],
+)
+def test_first_selective_filter_after_a_restart_fits_a_slice(
+    stored_content, conditions, expected_count
+):
+    table = DescriptorTable.open(MANIFEST, stored_content)
+    result = table.try_search(build_query(conditions), KEY_SPACE, SLICE_WORK)
+    assert count_hits(result) == expected_count
+
+
+def test_uncached_index_is_read_only_by_a_search_that_may_block(stored_content, monkeypatch):
+    table = DescriptorTable.open(MANIFEST, stored_content)
+    monkeypatch.setattr(stored_content.files[1], "is_cached", False)
+    for _ in ("the header", "the blocks"):
+        assert table.try_search(RARE_QUERY, KEY_SPACE, SLICE_WORK) is None
+        assert count_hits(table.freeze_view().search(RARE_QUERY, KEY_SPACE)) == 10
+
+
+@pytest.mark.parametrize("is_in_header", [False, True])
+def test_damaged_index_never_reaches_an_answer(stored_content, monkeypatch, is_in_header):
+    table, file = DescriptorTable.open(MANIFEST, stored_content), stored_content.files[1]
+    data = np.frombuffer(file.data, np.uint8).copy()
+    header_offset = table._segments[0].field_index.header_offset
+    data[slice(-1, None) if is_in_header else slice(5, header_offset, 4096)] ^= 1
+    monkeypatch.setattr(file, "data", bytearray(data))
+    monkeypatch.setattr(file, "damage", None)
+    assert table.try_search(RARE_QUERY, KEY_SPACE, SLICE_WORK) is None
+    with pytest.raises(CorruptDataError):
+        table.freeze_view().search(RARE_QUERY, KEY_SPACE)
+    assert file.damage
+
+
+def test_index_of_another_version_is_built_again(stored_content, monkeypatch):
+    monkeypatch.setattr(capture, "INDEX_VERSION", "next")
+    table = DescriptorTable.open(MANIFEST, stored_content)
+    assert table.find_unindexed_segment(must_be_large=True)
+    assert count_hits(table.freeze_view(RecordingStore()).search(RARE_QUERY, KEY_SPACE)) == 10
+    assert table.has_unpersisted_index()
+    table.capture().persist(RecordingStore())
+    assert not table.has_unpersisted_index()
+
+
+def test_search_without_disk_space_tests_payloads():
+    class FullStore:
+        def create_file(self):
+            raise DiskFailedError("no space is left")
+
+    table = build_large_table()
+    assert count_hits(table.freeze_view(FullStore()).search(RARE_QUERY, KEY_SPACE)) == 10
+    assert table.find_unindexed_segment(must_be_large=True)
+
+
+def test_lookup_reads_every_run(monkeypatch):
+    monkeypatch.setattr(field_index, "_MIN_RUN_POSTINGS", 1 << 17)
+    build_indexes(table := build_large_table())
+    assert len(table._segments[0].field_index.read_directory(True).run_starts) > 4
+    for conditions, expected_count in (
+        ({"metadata.title": {"words": "w17"}}, 10),
+        ({"metadata/place/code": {"lt": 200}}, 800),
+    ):
+        result = table.freeze_view().search(build_query(conditions, 1000), KEY_SPACE)
+        assert count_hits(result) == expected_count
+
+
+def test_cancelled_search_builds_no_further_index(monkeypatch):
+    table = build_table([{"a": row} for row in range(5000)])
+    table.freeze_view()  # Flushes the first rows into a segment of their own.
+    vectors = np.random.default_rng(1).random((1000, 2))
+    batch = build_batch(MANIFEST, "b", vectors, ["source"] * 1000)
+    table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
+    table_view = table.freeze_view()
+
+    def build_and_cancel(*arguments):
+        field_index.ensure_index(*arguments)
+        table_view.is_cancelled = True
+
+    monkeypatch.setattr(view, "ensure_index", build_and_cancel)
+    with pytest.raises(TimeoutError):
+        table_view.search(build_query({"metadata.a": -1}), KEY_SPACE)
+    assert [bool(segment.field_index) for segment in table._segments] == [True, False]
