@@ -51,6 +51,7 @@ def run_seed(overrides, is_logging, seed):
 @click.option(
     "--institutions", "institution_count", type=click.IntRange(0), help="0: one for each host."
 )
+@click.option("--gateways", "gateway_count", type=click.IntRange(0), help="Beside the peers.")
 @click.option("--rows", "initial_row_count", type=click.IntRange(0), help="Initial descriptors.")
 @click.option("--dimensions", type=click.IntRange(2, 1024), help="Above 32, vectors are wide.")
 @click.option("--fitted/--unfitted", "is_fitted", default=None, help="To a sample.")

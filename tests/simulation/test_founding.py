@@ -10,7 +10,7 @@ from tests.support.simulation.network import SimulatedNetwork
 from tests.support.simulation.run import run_scenario
 from tests.support.simulation.scenario import build_plain_scenario
 from topicring.membership import founding
-from topicring.membership.lifecycle import OFFER_LIFETIME
+from topicring.membership.new_groups import OFFER_LIFETIME
 from topicring.model.errors import ForbiddenError, InvalidRequestError
 from topicring.model.ring import PeerInfo
 

@@ -190,6 +190,7 @@ class FakeGossip:
     true_map: RangeMap
     range_map: RangeMap = field(default_factory=RangeMap)
     can_refresh: bool = True
+    is_gateway = False
     local_group_id: int | None = None
 
     def merge_records(self, records):

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any, get_args
 
 import click
+from click.core import ParameterSource
 
 from topicring.cli.operator_options import (
     ADDRESS,
@@ -34,6 +35,13 @@ def _parse_size(text: str) -> int:
     if size < _MIN_SIZE:
         raise click.BadParameter(f"expected at least 16M, got {text!r}")
     return size
+
+
+def _refuse_listener_options(context: click.Context) -> None:
+    for option in context.command.params:
+        is_given = context.get_parameter_source(option.name or "") is ParameterSource.COMMANDLINE
+        if is_given and option.name in ("peer_listen_address", "advertise", "local_address"):
+            raise click.UsageError(f"--gateway accepts no peer connection: omit {option.opts[0]}")
 
 
 @click.command("serve")
@@ -65,6 +73,18 @@ def _parse_size(text: str) -> int:
     type=ADDRESS,
     show_default="--peer-listen",
     help="The address at which other peers reach this one.",
+)
+@click.option(
+    "--local-address",
+    type=ADDRESS,
+    show_default="the private address of --peer-listen",
+    help="The address at which peers behind the same NAT reach this one.",
+)
+@click.option(
+    "--gateway",
+    "is_gateway",
+    is_flag=True,
+    help="Hold no range and accept no peer connection: only dial out, also through HTTPS_PROXY.",
 )
 @click.option(
     "--http-listen",
@@ -160,6 +180,8 @@ def serve_peer(advertise: str | None, pid_file: Path | None, **options: Any) -> 
       topicring serve --data-dir /var/lib/topicring --credentials oslo-1.credentials.json \\
           --peer-listen 0.0.0.0:7401 --advertise oslo:7401 --join bergen:7401 --region north
     """
+    if options["is_gateway"]:
+        _refuse_listener_options(click.get_current_context())
     advertised_address = advertise or options["peer_listen_address"]
     read_policy = ReadPolicy(options.pop("radius_prediction"), options.pop("uses_quorum_reads"))
     settings = ProcessSettings(

@@ -31,12 +31,14 @@ from topicring.server.renewals import (
 )
 from topicring.server.revocations import OFFER_REVOCATIONS, RESERVE_REVOCATIONS, Reservation
 from topicring.transport.endpoint import Endpoint
+from topicring.trust import certificates
 from topicring.trust.authority import Authority
 from topicring.trust.founding_ticket import discard_ticket
 from topicring.trust.renewal import Renewer
 from topicring.trust.revocation import RevocationList, unite_lists
 from topicring.trust.ring_file import RING_FILE, RingFile, read_ring_file, write_ring_file
 from topicring.trust.roots import verify_revocations
+from topicring.trust.signing import DECODE_ERRORS
 
 _CALL_TIMEOUT = 10.0
 _MIN_RETRY_TIMEOUT = 1.0
@@ -75,6 +77,7 @@ class TrustSession:
         self._authority = authority
         self._endpoint = endpoint
         self._renewer = Renewer(authority)
+        self._relays: dict[str, PeerInfo] = {}  # By the name of a gateway.
 
     async def _send_offer(
         self, peer: PeerInfo, method: Method[Request, Reply], offer: Request
@@ -230,6 +233,8 @@ class TrustSession:
         due_names = renewer.list_outdated_peers(revocations, is_forced)
         report, visited_names = RenewalReport(map_problem=self.find_map_problem()), set()
 
+        self._endpoint.set_router(lambda target, _: self._relays.get(target.name))
+
         async def visit_peer(peer: PeerInfo) -> None:
             visited_names.add(peer.name)
             is_responsible = renewer.is_responsible(peer.name)
@@ -238,6 +243,9 @@ class TrustSession:
                 state = await self.exchange_roots(peer)
                 for unlisted_peer in state.unlisted_peers:
                     known_peers.setdefault(unlisted_peer.name, unlisted_peer)
+                for gateway in state.gateways:
+                    if known_peers.setdefault(gateway.name, gateway).is_gateway:
+                        self._relays.setdefault(gateway.name, peer)
                 if is_responsible and await self._renew_peer(peer, state, is_forced):
                     report.renewed_names.append(peer.name)
             except TopicringError as error:
@@ -270,13 +278,34 @@ class TrustSession:
         return sorted(self._renewer.list_outdated_institutions(held_pems))
 
     async def _renew_peer(self, peer: PeerInfo, state: TrustState, is_forced: bool) -> bool:
-        if (link := self._endpoint.get_link(peer.name)) is None:
+        name = peer.credential_name
+        if peer.is_gateway:
+            institution = self._verify_relayed_chain(name, state.certificate)
+        elif link := self._endpoint.get_link(peer.name):
+            institution = link.peer.institution  # Unlike a range record, a link proves it.
+        else:
             raise UnavailableError("the link closed")
-        # Unlike a range record, a link proves the peer's institution.
-        name, institution = peer.credential_name, link.peer.institution
         if chain := self._renewer.renew_chain(name, institution, state.certificate, is_forced):
             await self._endpoint.call(peer, INSTALL_CERTIFICATE, chain, _CALL_TIMEOUT)
         return chain is not None
+
+    def _verify_relayed_chain(self, name: str, chain: str) -> str:
+        """Return the institution. No handshake has proven that the key of `chain` has `name`."""
+        authority = self._authority
+        issuers = [root.decode_certificate() for root in authority.roots.current.roots]
+        with suppress(*DECODE_ERRORS):
+            leaf, *intermediates = certificates.decode_chain(chain)
+            subject, institution = certificates.read_subject(leaf)
+            if subject == name and (
+                # The administrator then certifies only a key that its directory has recorded.
+                (intermediates and not authority.institution)
+                or any(
+                    certificates.is_issued_by(leaf, issuer)
+                    for issuer in (authority.issuer.certificate, *issuers)
+                )
+            ):
+                return institution
+        raise InvalidRequestError(f"{authority.directory} has not issued its certificate")
 
     def check_not_revoked(self, revocations: RevocationList) -> None:
         peer = self.peer

@@ -366,7 +366,8 @@ class _SpanWrite:
         now = self._context.runtime.get_time()
         if self._dial_deadline is None:
             self._dial_deadline = now + min(DIAL_TIMEOUT, self._get_remaining_time() / 4)
-        if now >= self._dial_deadline or endpoint.is_suspected(leader):
+        has_failed = endpoint.is_suspected(leader) or endpoint.has_failed_dial(leader)
+        if has_failed or now >= self._dial_deadline:
             return False
         endpoint.start_dial(leader)
         return True

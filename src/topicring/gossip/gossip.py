@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 from topicring.curve.interval import Interval
 from topicring.gossip.changes import is_significant_change
 from topicring.gossip.pacing import SMALL_RING_RANGE_COUNT, PublicationPacer
-from topicring.gossip.partners import CONTACT_COUNT, Partners
+from topicring.gossip.partners import Partners
 from topicring.gossip.protocol import CALL_TIMEOUT, GossipProtocol
 from topicring.gossip.range_map import RangeMap
 from topicring.gossip.store import GossipStore, SetMerger
@@ -18,6 +18,7 @@ from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import Signal, TaskSet
 from topicring.storage.disk import Disk
 from topicring.transport.endpoint import Endpoint
+from topicring.transport.link import Link
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +36,7 @@ SEED_PROBABILITY = 0.01
 REFRESH_INTERVAL = 0.25
 REFRESH_ROUND_TIMEOUT = 1.0
 MAX_REFRESH_INTERVALS = 4
+CONTACT_COUNT = 16
 CONTACT_CHECK_INTERVAL = 60.0
 
 
@@ -43,6 +45,8 @@ class Gossip:
         self, runtime: Runtime, endpoint: Endpoint, disk: Disk, seeds: Sequence[str]
     ) -> None:
         self.range_map = RangeMap()
+        self.is_gateway = False  # The peer serves clients without a group, and so has no partners.
+        self.seed_failure = ""  # Why the last failed dial of a `--join` address failed.
         self._runtime = runtime
         self._endpoint = endpoint
         local = endpoint.local  # Its address leads to the first worker of its credential.
@@ -103,6 +107,16 @@ class Gossip:
         if (group_id, members) != (self._partners.group_id, self._partners.members):
             self.range_map.mark_member_change()  # The local group's record may follow later.
         self._partners.group_id, self._partners.members = group_id, members
+
+    def set_gateway(self, is_gateway: bool) -> None:
+        if is_gateway != self.is_gateway:
+            self.is_gateway = is_gateway
+            self.range_map.mark_member_change()
+
+    def get_seed_links(self) -> dict[str, Link | None]:
+        """Return the open link to each `--join` address."""
+        get_link, names = self._endpoint.get_link, self._seed_names
+        return {address: get_link(names.get(address, "")) for address in self._seeds}
 
     def publish_record(self, record: RangeRecord) -> None:
         """Offer the local group's newest `record`. A minor change of load may be left out."""
@@ -234,6 +248,8 @@ class Gossip:
                 endpoint.set_ring_id(link.ring_id)
             await self._protocol.reconcile_with(link.peer, timeout)
         except TopicringError as error:
+            if is_seed:
+                self.seed_failure = str(error)
             if not self.range_map.routes and self._seed_errors.get(address) != str(error):
                 self._seed_errors[address] = str(error)
                 logger.warning("cannot reach the ring through %s, retrying: %s", address, error)
@@ -248,9 +264,12 @@ class Gossip:
         if ring_id is None or self.range_map.gaps or not is_due:
             return
         self._next_contact_check = now + CONTACT_CHECK_INTERVAL
-        peers = set(self._partners.get_known_peers())
-        if len(peers.intersection(self._store.contacts)) < 0.75 * min(CONTACT_COUNT, len(peers)):
-            self._store.set_contacts(ring_id, self._partners.choose_contacts())
+        peers = self._partners.get_known_peers()
+        if self.is_gateway:  # It may be unable to reach the others.
+            peers = list(filter(self._endpoint.is_connected, peers))
+        count = min(CONTACT_COUNT, len(set(peers)))
+        if len(set(peers).intersection(self._store.contacts)) < 0.75 * count:
+            self._store.set_contacts(ring_id, self._runtime.rng.sample(peers, count))
 
     async def _run_refreshes(self) -> None:
         while True:

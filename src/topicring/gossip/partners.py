@@ -16,7 +16,6 @@ SAMPLED_RANGE_COUNT = 3
 # Rounds that follow the links of announcements, which keeps those links open. The others go to
 # random groups, so that a member that was removed or lost its leader still learns.
 LEADER_PARTNER_PROBABILITY = 0.75
-CONTACT_COUNT = 16
 
 
 class Partners:
@@ -83,11 +82,6 @@ class Partners:
             records.append(self._rng.choice(owners))
         peers = [self._choose_peer(get_live_members(record)) for record in records]
         return [peer for peer in (*peers, self._choose_random_peer()) if peer is not None]
-
-    def choose_contacts(self) -> list[PeerInfo]:
-        """Return the peers to ask after a restart: any that are known, at random."""
-        peers = self.get_known_peers()
-        return self._rng.sample(peers, min(CONTACT_COUNT, len(peers)))
 
     def get_known_peers(self) -> list[PeerInfo]:
         records = self._range_map.get_records()

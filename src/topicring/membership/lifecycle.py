@@ -4,22 +4,23 @@ import asyncio
 import dataclasses
 import functools
 import logging
-import math
 from collections.abc import Awaitable, Callable
 
-import msgspec
-
-from topicring.curve.interval import KEY_SPACE, Interval
+from topicring.curve.interval import KEY_SPACE
 from topicring.fencing.fences import FenceSet
 from topicring.fencing.quarantine_store import CopyOrigin, QuarantineStore
 from topicring.fencing.retention import CopyRetention, RetentionSpaceError
 from topicring.gossip.gossip import Gossip
+from topicring.membership.departure import Departure
+from topicring.membership.duplicates import DuplicateMonitor
 from topicring.membership.elector import DisklessVoter
+from topicring.membership.group_search import GroupSearch
 from topicring.membership.joiner import Joiner
 from topicring.membership.lifecycle_state import (
     Active,
     DiskFailed,
     Fenced,
+    Gateway,
     Left,
     LifecycleState,
     Reloading,
@@ -28,56 +29,41 @@ from topicring.membership.lifecycle_state import (
 )
 from topicring.membership.locator import MemberLocator
 from topicring.membership.membership import Membership
-from topicring.membership.unknown_slots import UnknownSlots
-from topicring.model.errors import TopicringError, UnavailableError
-from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, generate_id
+from topicring.membership.new_groups import FoundedGroup, FounderOffer, RecoveredGroup
+from topicring.membership.rejoining import plan_rejoining
+from topicring.model.errors import InvalidRequestError, TopicringError, UnavailableError
+from topicring.model.ring import GroupId, MemberId
 from topicring.protocol.membership_messages import FoundRequest, JoinReply, RemovalNotice
 from topicring.protocol.raft_state import Configuration, Lineage, Position, WatermarkEvidence
 from topicring.raft.core.errors import IdExpiredError, StateRollbackError
 from topicring.raft.core.forks import ForkLostError, RivalForkError
 from topicring.raft.driver.snapshots import ReloadRequiredError
 from topicring.raft.driver.startup import (
-    create_founder,
     create_learner,
     load_replica,
     quarantine_replica,
-    replace_with_founder,
 )
 from topicring.raft.driver.tombstones import TombstoneStore
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
 from topicring.replica.state.range_state import RangeState
-from topicring.replica.state.snapshot import RangeCapture, convert_stream
+from topicring.replica.state.snapshot import convert_stream
 from topicring.runtime.tasks import Signal, TaskSet
 from topicring.storage.disk import Identity, StoredReplica
 from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.storage.files import Content
-from topicring.transport.hello import DuplicateNameError
 
 logger = logging.getLogger(__name__)
 
-OFFER_LIFETIME = 20.0
 MAX_DISSOLVED_GROUPS = 16
 FIRST_JOIN_DELAY = 0.1
 MAX_JOIN_DELAY = 3.0
 DISK_RETRY_DELAY = 20.0
-DUPLICATE_REPORT_DURATION = 30.0
 RECOVERY_CHECK_PERIOD = 0.5
 RIVAL_ANNOUNCEMENT_PERIOD = 2.0
-RING_CONTACT_TIMEOUT = 5.0
-LEAVE_PROBE_TIMEOUT = 10.0  # Longer than an election.
 # A disk that cannot take this much more would fail again at the next write.
 DISK_PROBE_BYTES = 2 << 20
-
-
-@dataclasses.dataclass(frozen=True)
-class _RecoveredGroup:
-    """The arguments of `create_recovered_group`, until the main loop has stored the group."""
-
-    state: RangeState
-    version: int
-    keeps_replaced: bool
 
 
 class MembershipLifecycle:
@@ -97,7 +83,9 @@ class MembershipLifecycle:
         self._service = service
         self._joiner = Joiner(context, gossip.range_map, self._report_fatal_error)
         self._locator = MemberLocator(context, gossip.range_map)
-        self._unknown_slots = UnknownSlots(context.disk, gossip.range_map, context.endpoint)
+        self._departure = Departure(context, gossip.range_map)
+        self._unknown_slots = self._departure.unknown_slots
+        self._search = GroupSearch(gossip.range_map, self._joiner, self._departure)
         self._fatal_error: asyncio.Future[TopicringError] = asyncio.Future()
         self._tasks = TaskSet()
         self._changed = Signal()
@@ -105,18 +93,13 @@ class MembershipLifecycle:
             context, self.tombstones, self.lacks_copy, self._handle_invitation
         )
         self._removal: asyncio.Task[bool] | None = None  # Makes way for an invitation.
-        self._offered_id: MemberId | None = None
-        self._offer_expiry = 0.0
-        self._founding: tuple[FoundRequest, MemberId, Content | None] | None = None
-        self._recovered_group: _RecoveredGroup | None = None
-        self._recovered_intervals: list[Interval] = []  # Of the fenced copy that it last gave up.
-        self._leave_count = 0  # Of the `leave` calls in progress.
+        self._offer = FounderOffer(context.runtime)
+        self._founding: FoundedGroup | None = None
+        self._recovered_group: RecoveredGroup | None = None
         self._may_have_missed_recovery = False  # Between memberships. `FenceCheck` explains it.
-        self._released_group_ids: set[GroupId] = set()  # They have removed this process.
-        self._has_been_member = False  # In an earlier membership of this process.
-        self._duplicate: DuplicateNameError | None = None
-        self._duplicate_seen_at = -math.inf
-        context.endpoint.watch_duplicates(self._handle_duplicate)
+        self._was_member = False  # In an earlier membership of this process.
+        duplicates = DuplicateMonitor(context, self._has_been_member, self._report_fatal_error)
+        self.get_duplicate_error = duplicates.get_error
 
     @property
     def current(self) -> Membership | None:
@@ -138,11 +121,6 @@ class MembershipLifecycle:
     def get_capacity_warning(self) -> str | None:
         """Return why this peer joins no range, if none fits."""
         return None if self.current else self._joiner.capacity_warning.message
-
-    def get_duplicate_error(self) -> DuplicateNameError | None:
-        """Return why peers have lately refused this process, if another one has its name."""
-        age = self._context.runtime.get_time() - self._duplicate_seen_at
-        return self._duplicate if age < DUPLICATE_REPORT_DURATION else None
 
     @property
     def replica(self) -> Replica | None:
@@ -187,10 +165,20 @@ class MembershipLifecycle:
             # Vote requests can arrive before the log starts, and must get no copyless vote.
             self._stored_group_id = stored.identity.group_id
             self._context.endpoint.set_ring_id(stored.identity.ring_id)
+        is_gateway = self._context.endpoint.local.is_gateway
+        if is_gateway and (stored or await self._context.disk.list_quarantined()):
+            raise InvalidRequestError(
+                "--data-dir has a copy of a range, which no peer could reach behind --gateway; "
+                "start without it and run `topicring leave`, or use an empty directory"
+            )
         return stored
 
     async def start(self, stored: StoredReplica | None) -> None:
         """Call after gossip has loaded its contacts and fences."""
+        if self._context.endpoint.local.is_gateway:
+            self._enter_state(Gateway())
+            self._tasks.spawn(self._run_lifecycle())
+            return
         self._unknown_slots.is_directory_new = not (stored or self.tombstones.tombstones)
         if stored:
             self._may_have_missed_recovery = True
@@ -215,33 +203,7 @@ class MembershipLifecycle:
 
     async def leave(self) -> None:
         """Return once no group gives this peer a slot, and its replica is deleted."""
-        runtime, endpoint = self._context.runtime, self._context.endpoint
-        contact_deadline = runtime.get_time() + RING_CONTACT_TIMEOUT
-        probe_deadline = runtime.get_time() + LEAVE_PROBE_TIMEOUT
-        self._leave_count += 1
-        self._changed.notify()
-        try:
-            while not isinstance(self._state, Left):
-                if endpoint.ring_id is None and runtime.get_time() > contact_deadline:
-                    raise UnavailableError(
-                        "the peer has no data and has not reached the ring, where a group may "
-                        "still need its vote. If it never was a member, stop it"
-                    )
-                if self.disk_error:
-                    raise UnavailableError("the disk failed: stop the peer, and it is replaced")
-                if obstacle := await self._unknown_slots.find_leave_obstacle():
-                    if runtime.get_time() > probe_deadline:
-                        raise UnavailableError(obstacle)
-                elif self.current and not await self.current.request_removal():
-                    raise UnavailableError(
-                        f"the exchange would have fewer than {COPY_COUNT} healthy peers"
-                    )
-                await asyncio.sleep(FIRST_JOIN_DELAY)
-        except asyncio.CancelledError:
-            if not isinstance(self._state, Left):  # A peer that has left must stop.
-                raise
-        finally:
-            self._leave_count -= 1
+        await self._departure.leave(lambda: self._state, self._changed.notify)
 
     async def wait_for_fatal_error(self) -> TopicringError:
         """Return an error that only the operator, or a restart, can resolve."""
@@ -249,28 +211,27 @@ class MembershipLifecycle:
 
     def lacks_copy(self, group_id: GroupId) -> bool:
         """Return whether the disk has no copy of the group, and will get none as a founder."""
-        if self._context.runtime.get_time() > self._offer_expiry:
-            self._offered_id = None
+        self._offer.withdraw_if_expired()
         return not (
             group_id == self._stored_group_id
             or self.disk_error
-            or self._offered_id
+            or self._context.endpoint.local.is_gateway
+            or self._offer.member_id
             or self._founding
         )
 
     def offer_member_id(self, current_member_id: MemberId | None) -> MemberId:
         if current_member_id is None:
-            is_eligible = self._context.endpoint.ring_id is None
+            endpoint = self._context.endpoint
+            is_eligible = endpoint.ring_id is None and not endpoint.local.is_gateway
         else:
             is_eligible = bool(
                 self.replica and self.replica.identity.member_id == current_member_id
             )
-        if not is_eligible or self._is_leaving or self._founding or self._elector.invitation:
+        is_busy = self._departure.is_requested or self._founding or self._elector.invitation
+        if is_busy or not is_eligible:
             raise UnavailableError(f"peer {self._context.endpoint.local.name} cannot found a group")
-        runtime = self._context.runtime
-        self._offered_id = self._offered_id or generate_id(runtime.rng)
-        self._offer_expiry = runtime.get_time() + OFFER_LIFETIME
-        return self._offered_id
+        return self._offer.extend()
 
     async def create_group(
         self, request: FoundRequest, content: Content | None = None, *, needs_content: bool = False
@@ -281,8 +242,9 @@ class MembershipLifecycle:
         """
         member_ids = [member.id for member in request.members]
         is_complete = content is not None or not needs_content
-        if self._offered_id is not None and self._offered_id in member_ids and is_complete:
-            self._founding, self._offered_id = (request, self._offered_id, content), None
+        if (member_id := self._offer.member_id) and member_id in member_ids and is_complete:
+            self._founding = FoundedGroup(request, member_id, content)
+            self._offer.withdraw()
             self._changed.notify()
             if self.current:
                 identity, position = self.current.replica.identity, request.removal_position
@@ -296,14 +258,11 @@ class MembershipLifecycle:
     async def create_recovered_group(
         self, state: RangeState, version: int, replaced: Replica | None, keeps_replaced: bool
     ) -> None:
-        """Become the only member of a new group with `state`, in place of a fenced replica.
-
-        The group starts with protocol `version`, so that survivors of that release can join it.
-        With `keeps_replaced`, the fenced replica is quarantined instead of overwritten.
-        """
+        """Become the only member of a new group with `state`, in place of a fenced replica."""
         await self._changed.wait_until(lambda: replaced is None or self.replica is not replaced)
-        if self.fenced_replica is replaced and not (self.current or self.disk_error):
-            self._recovered_group = _RecoveredGroup(state, version, keeps_replaced)
+        is_unable = self.current or self.disk_error or isinstance(self._state, Gateway)
+        if self.fenced_replica is replaced and not is_unable:
+            self._recovered_group = RecoveredGroup(state, version, keeps_replaced)
             self._changed.notify()
             try:
                 await self._changed.wait_until(
@@ -321,37 +280,20 @@ class MembershipLifecycle:
         )
 
     def _can_exit(self) -> bool:
-        """A peer that lost its disk may still have a slot, and a recovery election needs its vote.
-
-        It therefore joins before it leaves, which also gives it a range map.
-        """
+        if isinstance(self._state, Gateway):
+            return self._departure.is_requested
         return (
-            self._is_leaving
+            self._departure.is_requested
             and self._is_unassigned()
-            and self._unknown_slots.is_confirmed
-            and (bool(self._released_group_ids) or self._fits_no_range())
+            and self._departure.is_released(self._fits_no_range())
             and not self._elector.list_campaigning_groups()
-            and self._find_slot_group_id() is None
         )
-
-    @property
-    def _is_leaving(self) -> bool:
-        return self._leave_count > 0
 
     def _fits_no_range(self) -> bool:
         return self._gossip.range_map.is_complete and self.get_capacity_warning() is not None
 
-    def _find_slot_group_id(self) -> GroupId | None:
-        """Return a group whose record lists this peer, and that has not removed it.
-
-        A learner counts: the record does not show a promotion that is appended but not applied.
-        """
-        name = self._context.endpoint.local.name
-        for record in self._gossip.range_map.get_records():
-            is_listed = any(member.peer.name == name for member in record.members)
-            if is_listed and record.group_id not in self._released_group_ids:
-                return record.group_id
-        return None
+    def _has_been_member(self) -> bool:
+        return self._was_member or bool(self.replica and self.replica.log.is_admitted)
 
     async def _run_lifecycle(self) -> None:
         while not self._can_exit():
@@ -368,6 +310,8 @@ class MembershipLifecycle:
 
     async def _run_step(self) -> None:
         match self._state:
+            case Gateway():
+                await self._changed.wait_until(self._can_exit)
             case DiskFailed():
                 await self._reopen_disk()
             case Active():
@@ -397,7 +341,7 @@ class MembershipLifecycle:
             case Fenced():
                 await self._hold_fenced_replica(self._state.replica)
             case Unassigned() if self._founding:
-                await self._store_group(*self._founding)
+                await self._store_group(self._founding)
             case Unassigned() if self._elector.invitation:
                 await self._create_learner(self._elector.invitation, Configuration(0, ()))
             case Unassigned():
@@ -406,19 +350,13 @@ class MembershipLifecycle:
     def _enter_state(self, state: LifecycleState) -> None:
         check_transition(self._state, state)
         self._state = state
+        if not isinstance(state, Left):
+            self._gossip.set_gateway(isinstance(state, Gateway))
         self._service.replica = state.membership.replica if isinstance(state, Active) else None
 
     def _report_fatal_error(self, error: TopicringError) -> None:
         if not self._fatal_error.done():
             self._fatal_error.set_result(error)
-
-    def _handle_duplicate(self, error: DuplicateNameError) -> None:
-        """A member keeps running: its group may need its copy, and the other process has none."""
-        if not (self._has_been_member or (self.replica and self.replica.log.is_admitted)):
-            self._report_fatal_error(error)
-        elif self.get_duplicate_error() is None:
-            logger.warning("other peers refuse this process: %s", error)
-        self._duplicate, self._duplicate_seen_at = error, self._context.runtime.get_time()
 
     def _handle_new_fence(self) -> None:
         if self.current:
@@ -442,43 +380,14 @@ class MembershipLifecycle:
             if was_fenced or membership.is_fenced:
                 self.fences.raise_disputes(replica)  # It may have adopted fenced keys.
                 is_fenced = True
-        except ForkLostError as error:
-            logger.error(
-                "quarantining the replica of group %x, and copying it anew: %s. Either old disks "
-                "had formed a second group, or 2 of 3 voters had lost their disks",
-                group_id,
-                error,
-            )
-            notice = RemovalNotice(group_id, replica.identity.member_id, next_group_id=group_id)
-            membership.is_copy_redundant, winner = False, error.winner
+        except (ForkLostError, StateRollbackError, RetentionSpaceError) as error:
+            notice, winner, origin = plan_rejoining(replica, error)
+            membership.is_copy_redundant = False
             self._joiner.contacts = replica.log.list_contacts()
         except RivalForkError as error:
             logger.error("closing the replica of group %x, and keeping it: %s", group_id, error)
             is_fenced = True
             await self.tombstones.record_rival(group_id, error.rival)
-        except StateRollbackError as error:
-            logger.error(
-                "quarantining the replica of group %x, and copying it anew: %s. A member has "
-                "resumed from a memory snapshot, or its disk has lost synced writes",
-                group_id,
-                error,
-            )
-            member_id = replica.identity.member_id
-            notice = RemovalNotice(group_id, member_id, group_id, position=error.position)
-            membership.is_copy_redundant = False
-            if error.position <= replica.log.last_position:  # It is not the log that fell behind.
-                origin = CopyOrigin.DIVERGED
-            self._joiner.contacts = replica.log.list_contacts()
-        except RetentionSpaceError:
-            logger.warning(
-                "quarantining the replica of group %x, and joining anew: it has keys without a "
-                "live owner, and the disk has no space for a second copy",
-                group_id,
-            )
-            member_id, position = replica.identity.member_id, replica.log.last_position
-            notice = RemovalNotice(group_id, member_id, group_id, position=position)
-            membership.is_copy_redundant, origin = False, CopyOrigin.RETAINED
-            self._joiner.contacts = replica.log.list_contacts()
         finally:
             await self._close_replica(is_fenced)
         if is_fenced:
@@ -507,7 +416,7 @@ class MembershipLifecycle:
         disk = self._context.disk
         await self.tombstones.record_removal(group_id, position, winner)
         if winner is None:
-            self._released_group_ids.add(group_id)
+            self._departure.released_group_ids.add(group_id)
         await (disk.delete() if is_redundant else self.quarantine.move_replica(origin))
         self._stored_group_id = None
 
@@ -530,21 +439,13 @@ class MembershipLifecycle:
             if not is_empty:
                 logger.warning("quarantining the replica of fenced group %x", group_id)
                 intervals = self.fences.find_restored_intervals(group_id)
-                self._recovered_intervals = intervals or [replica.state.interval or KEY_SPACE]
+                own_interval = replica.state.interval or KEY_SPACE
+                self._search.recovered_intervals = intervals or [own_interval]
             # If the new owner is lost, the next recovery uses the quarantined copy.
             await self._discard_replica(group_id, is_redundant=is_empty)
-            self._joiner.next_group_id = self._find_recovered_group_id(math.inf)
+            self._search.prefer_recovered_group()
         else:
             await self._changed.wait_for(lambda: self._recovered_group, RECOVERY_CHECK_PERIOD)
-
-    def _find_recovered_group_id(self, member_limit: float) -> GroupId | None:
-        """Return the smallest owner of the recovered keys, if it is below `member_limit`."""
-        range_map = self._gossip.range_map
-        owners = (
-            r for interval in self._recovered_intervals for r in range_map.get_records(interval)
-        )
-        smallest = min(owners, key=lambda record: len(record.members), default=None)
-        return smallest.group_id if smallest and len(smallest.members) < member_limit else None
 
     async def _find_group(self) -> None:
         runtime = self._context.runtime
@@ -554,27 +455,17 @@ class MembershipLifecycle:
             return self._can_exit() or not self._is_unassigned()
 
         while not is_finished():
-            if self._offered_id is None or runtime.get_time() > self._offer_expiry:
-                # An offer must not outlive the membership that it would end.
-                self._offered_id = None
+            # An offer must not outlive the membership that it would end.
+            self._offer.withdraw_if_expired()
+            if self._offer.member_id is None and self._search.prepare_attempt():
                 await self._join_group()
+                is_idle = isinstance(self._state, Unassigned)
+                self._gossip.set_gateway(is_idle and self.get_capacity_warning() is not None)
             await self._changed.wait_for(is_finished, delay * runtime.rng.uniform(0.5, 1.5))
             delay = min(2 * delay, MAX_JOIN_DELAY)
 
     async def _join_group(self) -> None:
         """Make one attempt. It ends at an invitation, because that group cannot admit anyone."""
-        if self._is_leaving:
-            self._joiner.next_group_id = self._find_slot_group_id()
-            if self._joiner.next_group_id is None and self._released_group_ids:
-                return  # It waits only for the end of an election.
-        elif any(
-            g.overlaps(interval)
-            for g in self._gossip.range_map.gaps
-            for interval in self._recovered_intervals
-        ):
-            return  # Another recovery may be about to found a group on the quarantined copy.
-        elif self._joiner.next_group_id is None:
-            self._joiner.next_group_id = self._find_recovered_group_id(COPY_COUNT)
         attempt = self._tasks.spawn(self._request_admission())
         attempt.add_done_callback(lambda _: self._changed.notify())
         await self._changed.wait_until(lambda: attempt.done() or self._elector.invitation)
@@ -594,46 +485,27 @@ class MembershipLifecycle:
     async def _create_learner(
         self, identity: Identity, configuration: Configuration, admission: Position | None = None
     ) -> None:
-        self._offered_id = None  # Otherwise a late `create_group` would end this membership.
+        self._offer.withdraw()  # Otherwise a late `create_group` would end this membership.
         self._elector.withdraw_id(identity.group_id)
         await self._unknown_slots.record_membership()
         await self.tombstones.record_membership(identity.group_id, admission)
         await self._open_replica(await create_learner(self._context.disk, identity, configuration))
 
-    async def _store_group(
-        self, request: FoundRequest, member_id: MemberId, content: Content | None
-    ) -> None:
-        state = RangeState(self._context.manifest)
-        if request.incoming is None:
-            state.interval, state.generation = KEY_SPACE, 1
-        state.incoming = request.incoming
-        identity = Identity(request.ring_id, request.group_id, member_id)
-        content = content or Content(RangeCapture(state).export_chunks())
+    async def _store_group(self, group: FoundedGroup) -> None:
         try:
-            await self._open_replica(
-                await create_founder(self._context.disk, identity, request.members, *content)
-            )
+            await self._open_replica(await group.store_replica(self._context))
         finally:
             self._founding = None
             self._changed.notify()
 
-    async def _store_recovered_group(self, group: _RecoveredGroup) -> None:
-        endpoint, rng, state = self._context.endpoint, self._context.runtime.rng, group.state
-        if endpoint.ring_id is not None:
-            peer = msgspec.structs.replace(endpoint.local, version=group.version)
-            founder = Member(generate_id(rng), peer, is_voter=True)
-            identity = Identity(endpoint.ring_id, generate_id(rng), founder.id)
-            state.last_write_index = 0  # The initial state is readable from any number of disks.
+    async def _store_recovered_group(self, group: RecoveredGroup) -> None:
+        if (ring_id := self._context.endpoint.ring_id) is not None:
             self._enter_state(Unassigned())
             if self._stored_group_id is not None:
                 await self.tombstones.record_removal(self._stored_group_id)
                 if group.keeps_replaced:
                     await self.quarantine.move_replica(None)
-            await self._open_replica(
-                await replace_with_founder(
-                    self._context.disk, identity, founder, RangeCapture(state), rng
-                )
-            )
+            await self._open_replica(await group.store_replica(self._context, ring_id))
         self._recovered_group = None
 
     async def _reopen_disk(self) -> None:
@@ -652,7 +524,7 @@ class MembershipLifecycle:
             return
         group_id = self._stored_group_id = stored.identity.group_id
         self._elector.withdraw_id(group_id)
-        self._released_group_ids.discard(group_id)
+        self._departure.released_group_ids.discard(group_id)
         await self.tombstones.record_membership(group_id)
         await self._unknown_slots.record_membership()
         min_position = self.tombstones.get_tombstone(group_id).min_position
@@ -681,6 +553,6 @@ class MembershipLifecycle:
         if membership := self.current:
             self._enter_state(Fenced(membership.replica) if is_fenced else Unassigned())
             self._may_have_missed_recovery = membership.replica.log.is_suspended
-            self._has_been_member |= membership.replica.log.is_admitted
+            self._was_member |= membership.replica.log.is_admitted
             membership.replica.space.limit_reached.notify_satisfied()  # It will not fire again.
             await membership.close()

@@ -41,19 +41,24 @@ class DiskFailed:
     fenced_replica: Replica | None  # From the previous state. Recoveries still learn of it.
 
 
+class Gateway:
+    """The peer runs with `--gateway`. It never holds a replica, votes or founds a group."""
+
+
 class Left:
     """No group gives the peer a slot, and the main loop has ended."""
 
 
-LifecycleState = Unassigned | Active | Fenced | Reloading | DiskFailed | Left
+LifecycleState = Unassigned | Active | Fenced | Reloading | DiskFailed | Gateway | Left
 
 # An open replica is always closed first, so `Active` leads to neither a failure nor another group.
 TRANSITIONS: dict[type[LifecycleState], tuple[type[LifecycleState], ...]] = {
-    Unassigned: (Unassigned, Active, Fenced, Reloading, DiskFailed, Left),
+    Unassigned: (Unassigned, Active, Fenced, Reloading, DiskFailed, Gateway, Left),
     Active: (Unassigned, Fenced),
     Fenced: (Unassigned, DiskFailed),
     Reloading: (Unassigned, Active, Fenced, DiskFailed),
     DiskFailed: (Unassigned, Active, Fenced, DiskFailed),
+    Gateway: (Left,),
     Left: (),
 }
 

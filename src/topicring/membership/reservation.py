@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 
-from topicring.membership.lifecycle import OFFER_LIFETIME
+from topicring.membership.new_groups import OFFER_LIFETIME
 from topicring.model.errors import InvalidRequestError
 from topicring.protocol.membership_messages import RESERVE_FOUNDER
 from topicring.protocol.method import Sender

@@ -41,6 +41,13 @@ class PeerInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # A prefix of the kernel's boot id. Peers that share it and `host` share a monotonic clock.
     boot_id: str = ""
     avoids_voting: bool = False  # It votes and leads only if its group cannot do without it.
+    is_gateway: bool = False  # It runs with `--gateway`, and so has no address.
+    # For the peers behind the same NAT, which may not reach `address`. Empty without a NAT.
+    local_address: str = ""
+
+    @property
+    def is_command(self) -> bool:
+        return not (self.address or self.is_gateway)
 
     @property
     def credential_name(self) -> str:

@@ -7,7 +7,7 @@ import msgspec
 from topicring.curve.interval import Interval
 from topicring.model.ring import GroupId, PeerInfo, RingId
 
-Role = Literal["joining", "recovering", "learner", "voter", "leader", "failed"]
+Role = Literal["joining", "recovering", "learner", "voter", "leader", "gateway", "failed"]
 
 
 class QuorumReadCause(msgspec.Struct, frozen=True):

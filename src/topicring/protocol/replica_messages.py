@@ -330,7 +330,9 @@ CONDITIONAL_BULK_WRITE: Method[WriteRequest, WriteResult] = Method(
     101, ConditionalWriteRequest, WriteResult, is_bulk=True, ends_on_stall=True
 )
 # None if the peer is in no group, or its voters' clocks contradict its own.
-READ_CLOCK: Method[None, ClockReading | None] = Method(23, None, ClockReading | None)
+READ_CLOCK: Method[None, ClockReading | None] = Method(
+    23, None, ClockReading | None, may_forward=True
+)
 GET_LANDMARKS: Method[GroupId, Landmarks] = Method(24, GroupId, Landmarks, may_forward=True)
 COUNT_ROWS: Method[CountRequest, CountReply | Redirect] = Method(
     34, CountRequest, CountReply | Redirect, may_forward=True

@@ -228,7 +228,7 @@ class RecoveryProcedure:
             if lost_peers and not has_new_copy:
                 moved = await find_moved_peers(endpoint, survey, fences)
                 absent = [p for p in survey.unreachable_peers if p.name not in ignored_names]
-                probes = (endpoint.probe_startup(p.address, p.name, PROBE_TIMEOUT) for p in absent)
+                probes = (endpoint.is_starting(peer, PROBE_TIMEOUT) for peer in absent)
                 if any(await gather_results(*probes)):
                     return True
                 moved = [peer for peer in moved if peer.name not in ignored_names]

@@ -147,7 +147,7 @@ async def survey_peers(
             with contextlib.suppress(CallError):
                 return await call_peer(peer)
             for poll_count in range(STARTUP_POLL_COUNT):
-                if not await endpoint.probe_startup(peer.address, peer.name, PROBE_TIMEOUT):
+                if not await endpoint.is_starting(peer, PROBE_TIMEOUT):
                     with contextlib.suppress(CallError):
                         return await call_peer(peer) if poll_count else None
                     return None

@@ -14,6 +14,7 @@ from topicring.balancing.view import compute_range_count
 from topicring.gossip.gossip import Gossip
 from topicring.model.manifest import Manifest
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord, get_live_members
+from topicring.routing.gateway import GatewayDialer
 from topicring.routing.topology import Paths, Topology
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
@@ -70,6 +71,9 @@ class LinkMaintainer:
 
         while True:
             await range_map.structure_changed.wait_until(lambda: self._missing or needs_plan())
+            if self._gossip.is_gateway:
+                self._missing, self._partner_names = {}, set()
+                await GatewayDialer(runtime, self._endpoint, self._gossip, self._topology).run()
             if needs_plan():
                 self._planned_revision = range_map.member_revision
                 if not await self._plan_dials():

@@ -14,7 +14,7 @@ from topicring.curve.interval import Interval
 from topicring.gossip.range_map import RangeMap, Route
 from topicring.model.ring import Member, PeerInfo, RangeRecord
 from topicring.routing.pairing import PARTNER_COUNT
-from topicring.routing.topology import Topology
+from topicring.routing.topology import Paths, Topology
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.link import Link
 
@@ -32,6 +32,7 @@ class Partner(msgspec.Struct, gc=False):
 class _RangePartners(msgspec.Struct, gc=False):
     structure_revision: int  # Of the map, when `route` was last found in it.
     route: Route
+    paths: Paths
     partners: list[Partner]  # The preferred one first.
 
 
@@ -66,14 +67,15 @@ class ReplicaSelector:
         """Cache the result, unless a link may yet open."""
         range_map, endpoint = self._range_map, self._endpoint
         route = range_map.find_route(interval.start)
-        if cached is not None and cached.route is route:
+        paths = self._topology.get_paths(route.record) if route else None
+        if cached is not None and cached.route is route and cached.paths is paths:
             cached.structure_revision = range_map.structure_revision
             return cached.partners
         self._cached_partners.pop(interval, None)
-        if route is None:
+        if route is None or paths is None:
             return []
         record, partners, has_all_links = route.record, [], True
-        for member in self._topology.get_paths(record).linked[:PARTNER_COUNT]:
+        for member in paths.linked[:PARTNER_COUNT]:
             peer = member.peer
             if peer.region != self._region or not record.load.is_healthy(member.id):
                 continue
@@ -86,7 +88,7 @@ class ReplicaSelector:
             if len(self._cached_partners) > 2 * len(range_map.routes):  # Most are of old layouts.
                 self._cached_partners.clear()
             revision = range_map.structure_revision
-            self._cached_partners[interval] = _RangePartners(revision, route, partners)
+            self._cached_partners[interval] = _RangePartners(revision, route, paths, partners)
         return partners
 
     def choose_peer(self, record: RangeRecord, excluded_names: Container[str]) -> PeerInfo | None:

@@ -1,5 +1,7 @@
 """This peer's position in the topology: its partners in other groups, and the paths via them."""
 
+import heapq
+import itertools
 import random
 from collections.abc import Container, Sequence
 
@@ -9,6 +11,7 @@ import xxhash
 from topicring.gossip.gossip import Gossip
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord, get_expected_members
 from topicring.routing.pairing import (
+    PARTNER_COUNT,
     GroupLayout,
     Pairs,
     compute_capacity,
@@ -29,6 +32,8 @@ class Paths(msgspec.Struct, gc=False):
     relayed: tuple[Member, ...]
     partner_names: tuple[str, ...] = ()  # Includes absent partners. Empty for the own group.
     is_regional: bool = False  # Both groups have the same regions, so no pair crosses one.
+    # Of a gateway without a link into the group: a linked peer that has one, by member name.
+    relays: dict[str, PeerInfo] | None = None
 
 
 class Topology:
@@ -45,6 +50,8 @@ class Topology:
         self._paths: dict[GroupId, Paths] = {}
         self._group_ids: dict[str, GroupId] = {}  # By member name. Rebuilt only after a miss.
         self._indexed_revision = -1
+        self._is_gateway = False  # As of `_revision`.
+        self._gateway_partners: dict[str, PeerInfo] = {}  # By name.
 
     def get_paths(self, record: RangeRecord) -> Paths:
         """Return the same object for as long as the members and their order stay the same."""
@@ -55,6 +62,26 @@ class Topology:
             paths = self._paths[record.group_id] = self._compute_paths(record, paths)
         paths.record = record
         return paths
+
+    def rank_members(self, record: RangeRecord) -> list[Member]:
+        """Return this peer first, then its region's members, in an order of its own."""
+        local = self._local
+        return sorted(
+            record.members,
+            key=lambda member: (
+                member.peer.name != local.name,
+                member.peer.region != local.region,
+                xxhash.xxh3_64_intdigest(member.peer.name.encode(), self._seed),
+            ),
+        )
+
+    def set_gateway_partners(self, peers: Sequence[PeerInfo]) -> None:
+        """Replace the partners of a gateway, which its dialer chooses among its open links."""
+        partners = {peer.name: peer for peer in peers}
+        if partners != self._gateway_partners:
+            self._gateway_partners = partners
+            self._paths.clear()
+            self._range_map.mark_member_change()
 
     def list_linked_siblings(self) -> list[Member]:
         """Return the other members of this group, except that learners skip remote learners."""
@@ -75,7 +102,7 @@ class Topology:
         record = self._find_record(target.name)
         if record is None:
             return None
-        if _is_listed(record, self._local.name):
+        if _is_listed(record, self._local.name) and not self._gossip.is_gateway:
             return self._find_relay_to_sibling(target)
         # A link to a silent host looks healthy for seconds, and an impaired member answers pings.
         hosts, unhealthy, silent = self._endpoint.find_silent_hosts(), set(), set()
@@ -125,8 +152,11 @@ class Topology:
         if partners or is_partner:  # The topology lacks this link, so it would be dialed anyway.
             return None if is_partner else partners[0]
         if not (is_relayed or self._gossip.local_members):  # A joining peer has a link to a seed.
-            peers = self._endpoint.get_connected_peers()
-            siblings = [peer for peer in peers if not self._endpoint.is_suspected(peer)]
+            relay = paths.relays.get(target.name) if paths.relays else None
+            if relay and self._is_usable_relay(relay) and relay.name not in excluded_names:
+                return relay
+            peers = list(filter(self._is_usable, self._endpoint.get_connected_peers()))
+            siblings = list(filter(self._is_usable_relay, peers)) or peers
         relays = [peer for peer in siblings if peer.region == target.region] or siblings
         return choose(relays) if relays else None
 
@@ -145,17 +175,16 @@ class Topology:
         return min(voters, key=lambda peer: peer.region != self._local.region, default=None)
 
     def _filter_relays(self, members: Sequence[Member]) -> list[PeerInfo]:
-        peers = self._filter_usable(members)
-        return [peer for peer in peers if not self._endpoint.is_avoided_as_relay(peer)]
+        return [member.peer for member in members if self._is_usable_relay(member.peer)]
 
     def _filter_usable(self, members: Sequence[Member]) -> list[PeerInfo]:
-        endpoint = self._endpoint
-        peers = (member.peer for member in members)
-        return [
-            peer
-            for peer in peers
-            if endpoint.is_connected(peer) and not endpoint.is_suspected(peer)
-        ]
+        return [member.peer for member in members if self._is_usable(member.peer)]
+
+    def _is_usable(self, peer: PeerInfo) -> bool:
+        return self._endpoint.is_connected(peer) and not self._endpoint.is_suspected(peer)
+
+    def _is_usable_relay(self, peer: PeerInfo) -> bool:
+        return self._is_usable(peer) and not self._endpoint.is_avoided_as_relay(peer)
 
     def _find_record(self, name: str) -> RangeRecord | None:
         range_map = self._range_map
@@ -181,6 +210,9 @@ class Topology:
         record = range_map.get_record(self._gossip.local_group_id)
         layout = GroupLayout(record) if record else self._layout
         old_layout, self._layout = self._layout, layout
+        if self._is_gateway != self._gossip.is_gateway:
+            self._is_gateway = self._gossip.is_gateway
+            self._paths.clear()
         if capacity != self._capacity or not _is_same_locally(
             layout, old_layout, self._local.region
         ):
@@ -200,15 +232,9 @@ class Topology:
         return pair_groups(self._layout, GroupLayout(record), self._capacity, self._local.region)
 
     def _compute_paths(self, record: RangeRecord, old_paths: Paths | None) -> Paths:
-        local = self._local
-        members = sorted(
-            record.members,
-            key=lambda member: (
-                member.peer.name != local.name,
-                member.peer.region != local.region,
-                xxhash.xxh3_64_intdigest(member.peer.name.encode(), self._seed),
-            ),
-        )
+        local, members = self._local, self.rank_members(record)
+        if self._is_gateway:
+            return self._compute_gateway_paths(record, members)
         if self._layout and self._layout.group_id == record.group_id:
             return Paths(record, tuple(members), ())
         if old_paths and has_same_slots(old_paths.record, record):
@@ -220,6 +246,38 @@ class Topology:
         regions = {member.peer.region for member in get_expected_members(record)}
         is_regional = self._layout is not None and self._layout.regions.keys() == regions
         return Paths(record, linked, relayed, names, is_regional)
+
+    def _compute_gateway_paths(self, record: RangeRecord, members: list[Member]) -> Paths:
+        partners = self._gateway_partners
+        linked = tuple(member for member in members if member.peer.name in partners)
+        relayed = [member for member in members if member.peer.name not in partners]
+        if linked:
+            return Paths(record, linked, tuple(relayed), tuple(m.peer.name for m in linked))
+        # Calls go to the partners of its own partners, which saves a second relay. Their order
+        # alternates between the relays, so that a hedge avoids the one that may be late.
+        relays: dict[str, PeerInfo] = {}
+        candidates = heapq.nsmallest(
+            PARTNER_COUNT,
+            partners.values(),
+            key=lambda peer: (
+                peer.region != self._local.region,
+                xxhash.xxh3_64_intdigest(peer.name.encode(), self._seed ^ record.group_id),
+            ),
+        )
+        for targets in itertools.zip_longest(*(self._list_partners(p, record) for p in candidates)):
+            for relay, target in zip(candidates, targets, strict=True):
+                if target is not None:
+                    relays.setdefault(target.name, relay)
+        positions = {name: position for position, name in enumerate(relays)}
+        relayed.sort(key=lambda member: positions.get(member.peer.name, len(positions)))
+        return Paths(record, (), tuple(relayed), relays=relays)
+
+    def _list_partners(self, peer: PeerInfo, record: RangeRecord) -> list[PeerInfo]:
+        """Return the partners that `peer`, a member of another group, has in that of `record`."""
+        if (own := self._find_record(peer.name)) is None:
+            return []
+        pairs = pair_groups(GroupLayout(own), GroupLayout(record), self._capacity, peer.region)
+        return pairs.get(peer.name, [])
 
 
 def _is_listed(record: RangeRecord, name: str) -> bool:

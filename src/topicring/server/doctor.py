@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from topicring.curve.interval import KEY_SPACE
 from topicring.health.member_health import (
     BUSY_LAG,
     DIAL_BACK_TIMEOUT,
@@ -27,6 +28,7 @@ from topicring.runtime.diagnostics import format_bytes
 from topicring.runtime.lag import measure_lag
 from topicring.storage.errors import DiskFailedError
 from topicring.transport.hello import PROBE_PADDING_BYTES
+from topicring.transport.nat import has_same_public_host
 
 
 class DialReport(msgspec.Struct, array_like=True):
@@ -51,6 +53,7 @@ _SYNC_COUNT = 5
 _SYNC_VALUE_NAME = "doctor"
 _SLOW_SYNC_DURATION = 0.1
 _DISK_TIMEOUT = 10.0
+_MAX_NAT_PEER_COUNT = 16
 
 
 class Doctor:
@@ -63,6 +66,7 @@ class Doctor:
         self._runtime = context.runtime
         self._endpoint = endpoint = context.endpoint
         self._disk = context.disk
+        self._range_map = context.directory.range_map
         self._membership = membership
         self._get_status = get_status
         endpoint.register(TEST_DIALS, self._handle_dial_test)
@@ -77,7 +81,9 @@ class Doctor:
         if reason := status.unready_reason:
             findings.append(Finding("status", "failed", f"not ready: {reason}"))
         findings = findings or [Finding("status", "ok", f"ready, as {status.role}")]
-        findings += await self._check_network()
+        if self._endpoint.local.is_gateway:  # It stores nothing, and no peer can dial it.
+            return [*findings, *await self._check_gateway(), await self._check_cpu()]
+        findings += [*await self._check_network(), *await self._check_nat()]
         return [*findings, await self._check_cpu(), *await self._check_disk(), self._check_memory()]
 
     async def _handle_dial_test(self, _: None, sender: Sender) -> DialReport:
@@ -96,6 +102,7 @@ class Doctor:
     async def _check_network(self) -> list[Finding]:
         endpoint = self._endpoint
         peers = endpoint.get_connected_peers()
+        peers = [peer for peer in peers if not self._is_behind_same_nat(peer)] or peers
         peers = [peer for peer in peers if peer.host != endpoint.local.host] or peers
         probe_peers = self._runtime.rng.sample(peers, min(PROBE_PEER_COUNT, len(peers)))
         calls = (
@@ -124,6 +131,53 @@ class Doctor:
         else:
             transfers = [await self._check_transfer(list(reports), up) for up in (True, False)]
         return [Finding("links", "ok", detail), inbound, large_frames, *transfers, clock]
+
+    async def _check_gateway(self) -> list[Finding]:
+        endpoint, records = self._endpoint, self._range_map.get_records(KEY_SPACE)
+        peers = [peer for peer in endpoint.get_connected_peers() if not endpoint.is_suspected(peer)]
+        if not peers:
+            detail = "no peer answers; check --join, HTTPS_PROXY and the firewall's outbound rules"
+            return [Finding("links", "failed", detail)]
+        count = sum(any(endpoint.is_connected(m.peer) for m in r.members) for r in records)
+        links = Finding(
+            "links", "ok", f"{len(peers)} are open, to {count} of {len(records)} ranges"
+        )
+        if len(peers) == 1:
+            remedy = "add a second peer that this host can reach to --join"
+            links = Finding("links", "warning", f"only {peers[0].name} is reachable; {remedy}")
+        return [links, await self._check_clock(peers[:PROBE_PEER_COUNT])]
+
+    def _is_behind_same_nat(self, peer: PeerInfo) -> bool:
+        local = self._endpoint.local
+        is_translated = bool(local.local_address) or peer.host != local.host
+        return is_translated and peer.name != local.name and has_same_public_host(local, peer)
+
+    async def _check_nat(self) -> list[Finding]:
+        """Return no finding unless other peers advertise this one's public address."""
+        peers = [
+            member.peer
+            for record in self._range_map.get_records(KEY_SPACE)
+            for member in record.members + record.absent_members
+            if self._is_behind_same_nat(member.peer)
+        ]
+        peers = list({peer.credential_name: peer for peer in peers}.values())[:_MAX_NAT_PEER_COUNT]
+        if not peers:
+            return []
+        probes = (self._endpoint.probe_address(peer, DIAL_TIMEOUT) for peer in peers)
+        results = await asyncio.gather(*probes, return_exceptions=True)
+        failures = {
+            peer: result
+            for peer, result in zip(peers, results, strict=True)
+            if isinstance(result, BaseException)
+        }
+        if not failures:
+            return [Finding("same NAT", "ok", f"it reaches {_join_names(peers)}")]
+        detail = (
+            f"cannot reach {_join_names(list(failures))}, behind the same public address "
+            f"({next(iter(failures.values()))}); unless they are stopped, enable hairpin NAT on "
+            "the router, or give each peer a --local-address that the others reach"
+        )
+        return [Finding("same NAT", "failed", detail)]
 
     def _evaluate_dials(self, reports: dict[PeerInfo, DialReport]) -> tuple[Finding, Finding]:
         address = self._endpoint.local.address

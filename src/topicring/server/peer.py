@@ -16,7 +16,7 @@ from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
-from topicring.model.status import PeerStatus, Role
+from topicring.model.status import PeerStatus, QuorumReadCause, Role
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.router import LogRouter
 from topicring.recovery.election import ConfirmedElection
@@ -170,9 +170,7 @@ class Peer:
             peer=self.endpoint.local,
             role=self._get_role(),
             unready_reason=self._find_unready_reason(),
-            quorum_read_cause=find_quorum_read_cause(
-                self._context.read_policy, replica.log.latest_configuration if replica else None
-            ),
+            quorum_read_cause=self._find_quorum_read_cause(),
             ring_id=self.endpoint.ring_id,
             group_id=held_replica.identity.group_id if held_replica else None,
             is_revoked=self.endpoint.is_revoked,
@@ -199,6 +197,12 @@ class Peer:
             applied_index=log.applied_index,
             leader_name=log.leader.peer.name if log.leader else None,
         )
+
+    def _find_quorum_read_cause(self) -> QuorumReadCause | None:
+        replica, policy = self.membership.replica, self._context.read_policy
+        if self.gossip.is_gateway and not policy.uses_quorum_reads:
+            return None  # It uses the leases that the groups have, and their members report.
+        return find_quorum_read_cause(policy, replica.log.latest_configuration if replica else None)
 
     def _find_warnings(self) -> dict[str, str]:
         """Return the messages by the label of their cause."""
@@ -234,6 +238,8 @@ class Peer:
 
     def _get_role(self) -> Role:
         if (replica := self.membership.replica) is None:
+            if self.gossip.is_gateway:
+                return "gateway"
             return "failed" if self.membership.disk_error else "joining"
         if not replica.log.is_admitted:
             return "recovering"
@@ -266,6 +272,8 @@ class Peer:
             return str(duplicate)
         if self.membership.disk_error:
             return f"the disk failed: {self.membership.disk_error}"
+        if self.gossip.is_gateway:
+            return self._find_gateway_problem()
         if self.endpoint.ring_id is None:
             return "no ring is known: waiting for bootstrap, or for a --join address to answer"
         if dispute := self.membership.describe_dispute():
@@ -282,6 +290,17 @@ class Peer:
             return impairment.describe()
         if replica.state.interval is None or not replica.log.is_current():
             return "catching up, or the group has no leader"
+        return self._find_routing_problem()
+
+    def _find_gateway_problem(self) -> str | None:
+        endpoint = self.endpoint
+        if all(map(endpoint.is_suspected, endpoint.get_connected_peers())):
+            return f"no peer is reachable: {self.gossip.seed_failure or 'check --join'}"
+        if endpoint.ring_id is None:
+            return "no ring is known: waiting for bootstrap"
+        return self.membership.describe_dispute() or self._find_routing_problem()
+
+    def _find_routing_problem(self) -> str | None:
         if not self.gossip.range_map.is_complete:
             return "the range map has gaps"
         if self.coordinator.landmarks.delays_readiness:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import signal
+import ssl
 import sys
 import threading
 import time
@@ -21,6 +22,7 @@ from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.runtime.diagnostics import format_bytes
 from topicring.runtime.environment import SystemRuntime
 from topicring.runtime.host import read_boot_id
+from topicring.runtime.proxies import ProxySettings
 from topicring.runtime.tasks import TaskSet
 from topicring.server.control import CommandHandler, ControlServer
 from topicring.server.http.server import HttpServer
@@ -44,6 +46,7 @@ from topicring.storage.errors import DiskFailedError
 from topicring.storage.system_disk import SystemDisk
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.frames import PROTOCOL_VERSION
+from topicring.transport.nat import find_local_address
 from topicring.transport.tls import TlsNetwork
 from topicring.trust.credentials import Credentials
 from topicring.trust.tokens import TokenVerifier
@@ -102,7 +105,7 @@ class _PeerProcess:
 
         def create_endpoint() -> Endpoint:
             contexts = issued.create_server_context(), issued.create_client_context()
-            return self._create_endpoint(TlsNetwork(settings.peer_listen_address, *contexts))
+            return self._create_endpoint(self._create_network(*contexts))
 
         with announce_startup_in_thread(create_endpoint, _ISSUED_CERTIFICATE_DELAY):
             while True:
@@ -221,7 +224,7 @@ class _PeerProcess:
             "listening",
             extra={
                 "pid": os.getpid(),
-                "peer_address": settings.advertised_address,
+                "peer_address": peer.endpoint.local.address,
                 "http_address": settings.http_listen_address,
             },
         )
@@ -238,21 +241,33 @@ class _PeerProcess:
         manifest = self._credentials.manifest
         return Endpoint(SystemRuntime(), network, self._build_peer_info(), manifest)
 
-    def _create_network(self) -> TlsNetwork:
-        address, contexts = self._settings.peer_listen_address, self._peer_contexts
-        return TlsNetwork(address, contexts.server_context, contexts.client_context)
+    def _create_network(self, *contexts: ssl.SSLContext) -> TlsNetwork:
+        server, client = contexts or (
+            self._peer_contexts.server_context,
+            self._peer_contexts.client_context,
+        )
+        if self._settings.is_gateway:
+            return TlsNetwork(None, server, client, ProxySettings())
+        return TlsNetwork(self._settings.peer_listen_address, server, client)
 
     def _build_peer_info(self) -> PeerInfo:
-        settings = self._settings
+        settings, address, local_address = self._settings, "", ""
+        if not settings.is_gateway:
+            address = settings.advertised_address
+            local_address = settings.local_address or find_local_address(
+                settings.peer_listen_address, address
+            )
         return PeerInfo(
             self._credentials.name,
-            settings.advertised_address,
+            address,
             settings.host,
             settings.region,
             self._credentials.institution,
             PROTOCOL_VERSION,
             read_boot_id()[:_BOOT_ID_PREFIX_LENGTH],
             settings.avoids_voting,
+            is_gateway=settings.is_gateway,
+            local_address="" if local_address == address else local_address,
         )
 
     def _create_peer(

@@ -22,11 +22,12 @@ class TrustState(msgspec.Struct, array_like=True):
     root_updates: list[str]
     certificate: str  # The peer's chain.
     unlisted_peers: list[PeerInfo] = []  # Linked to this peer, and in no range record.
+    gateways: list[PeerInfo] = []  # Linked to this peer, which relays the calls to them.
 
 
 # Offers signed root updates. Both calls reply once the peer's new state is on disk.
-OFFER_ROOTS: Method[list[str], TrustState] = Method(71, list[str], TrustState)
-INSTALL_CERTIFICATE: Method[str, bool] = Method(72, str, bool)
+OFFER_ROOTS: Method[list[str], TrustState] = Method(71, list[str], TrustState, may_forward=True)
+INSTALL_CERTIFICATE: Method[str, bool] = Method(72, str, bool, may_forward=True)
 # From protocol version 5. Offers institutions' certificates, and returns all that the peer holds.
 OFFER_INSTITUTIONS: Method[list[bytes], list[bytes]] = Method(115, list[bytes], list[bytes])
 
@@ -92,7 +93,8 @@ class RenewalService:
         records = self._gossip.range_map.get_records()
         names = {member.peer.name for record in records for member in record.members}
         unlisted = [peer for peer in self._endpoint.get_connected_peers() if peer.name not in names]
-        return TrustState(list(credentials.root_updates), credentials.certificate, unlisted)
+        gateways = self._endpoint.get_connected_gateways()
+        return TrustState([*credentials.root_updates], credentials.certificate, unlisted, gateways)
 
     async def _handle_institutions(self, pems: list[bytes], sender: Sender) -> list[bytes]:
         merged = self._merge_institutions(pems)
@@ -114,7 +116,8 @@ class RenewalService:
         ]
 
     async def _handle_certificate(self, chain: str, sender: Sender) -> bool:
-        if sender.peer.institution not in ("", self._institution):
+        is_relayed = self._endpoint.local.is_gateway  # No command can dial it.
+        if not is_relayed and sender.peer.institution not in ("", self._institution):
             raise ForbiddenError(f"institution {sender.peer.institution} cannot renew this peer")
         self._contexts.install_certificate(chain, self._contexts.credentials)
         await self._contexts.save_renewal()

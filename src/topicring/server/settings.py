@@ -35,6 +35,8 @@ class ProcessSettings:
     read_policy: ReadPolicy
     avoids_voting: bool = False
     trusts_disk: bool = False
+    is_gateway: bool = False  # It ignores the listen and advertised addresses for peers.
+    local_address: str | None = None  # None to detect it.
     max_memory_bytes: int | None = None
     max_disk_bytes: int | None = None
 
@@ -44,6 +46,10 @@ class ProcessSettings:
                 f"other peers cannot connect to the wildcard address {self.advertised_address}; "
                 "set --advertise to this host's reachable HOST:PORT"
             )
+        if self.local_address and is_wildcard_host(parse_address(self.local_address)[0]):
+            raise InvalidRequestError(f"--local-address is the wildcard {self.local_address}")
+        if self.is_gateway and not self.seeds:
+            raise InvalidRequestError("--gateway needs --join, with peers that this host can reach")
         if (self.http_certificate_path is None) != (self.http_key_path is None):
             raise InvalidRequestError("--http-cert and --http-key must be given together")
 

@@ -89,7 +89,7 @@ class Channel:
         self._retry_at = now + self._backoff * rng.uniform(0.5, 1.0)
 
     def reset_backoff(self) -> None:
-        self._backoff, self._retry_at = 0.0, -math.inf
+        self.failure, self._backoff, self._retry_at = "", 0.0, -math.inf
 
     def _take_queue(self) -> list[_QueuedRequest]:
         queue, self.queue, self._queued_bytes = self.queue, [], 0

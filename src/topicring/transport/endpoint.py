@@ -15,6 +15,7 @@ from topicring.transport.forwarding import Forwarder
 from topicring.transport.frames import MAX_BODY_BYTES, RING
 from topicring.transport.hello import DuplicateNameError, Hello
 from topicring.transport.link import Link
+from topicring.transport.nat import may_share_nat
 from topicring.transport.network import Network
 from topicring.transport.pool import LinkPool, Router
 
@@ -117,11 +118,18 @@ class Endpoint:
 
     async def probe_address(self, peer: PeerInfo, timeout: float) -> Hello:
         """Like `identify`, but require the name of `peer`, and large packets in both directions."""
-        return await self._pool.negotiator.dial(peer.address, peer.name, "probe", timeout)
+        return await self._pool.dial_peer(peer, "probe", timeout)
 
     async def probe_startup(self, address: str, name: str | None, timeout: float) -> bool:
         """Return whether the peer `name`, or any if it is None, is starting at `address`."""
         return await self._pool.negotiator.probe_startup(address, name, timeout)
+
+    async def is_starting(self, peer: PeerInfo, timeout: float) -> bool:
+        """Like `probe_startup`, at any address of `peer`."""
+        if await self.probe_startup(peer.address, peer.name, timeout):
+            return True
+        is_near = may_share_nat(self.local, peer)
+        return is_near and await self.probe_startup(peer.local_address, peer.name, timeout)
 
     def watch_duplicates(self, callback: Callable[[DuplicateNameError], None]) -> None:
         """Call `callback` whenever a peer refuses a link, because another process has this name."""
@@ -242,6 +250,15 @@ class Endpoint:
         """Return the other listening peers that have an open link, as their hellos gave them."""
         peers = dict.fromkeys(link.peer for link in self._pool.get_links())
         return [peer for peer in peers if peer.address and peer.name != self.local.name]
+
+    def get_connected_gateways(self) -> list[PeerInfo]:
+        peers = dict.fromkeys(link.peer for link in self._pool.get_links())
+        return [peer for peer in peers if peer.is_gateway and peer.name != self.local.name]
+
+    def has_failed_dial(self, peer: PeerInfo) -> bool:
+        """Return whether the last dial failed. Unlike a suspicion, no relayed reply ends that."""
+        remote = self._remotes.get(peer.name)
+        return remote is not None and bool(remote.channels[False].failure)
 
     def is_suspected(self, peer: PeerInfo) -> bool:
         """Return whether a dial, call or link failed recently, with nothing received since."""

@@ -87,8 +87,9 @@ def describe_replacement(name: str, ring_id: RingId) -> str:
 
 
 def describe_duplicate(peer: PeerInfo) -> str:
+    position = "as a gateway" if peer.is_gateway else f"at {peer.address}"
     return (
-        f"another process runs as peer {peer.name}, at {peer.address} on host {peer.host}; stop "
+        f"another process runs as peer {peer.name}, {position} on host {peer.host}; stop "
         "one of the two, or give it credentials of its own (`topicring issue-peer`)"
     )
 
@@ -225,7 +226,7 @@ class Negotiator:
 
     def _accept_ring_ids(self, hello: Hello) -> str | None:
         """Return the conflict between the rings of both sides, given what either one knows."""
-        if self._local.address:  # A command must not carry one ring's list to another.
+        if not self._local.is_command:  # A command must not carry one ring's list to another.
             self.add_replaced_ring_ids(hello.replaced_ring_ids)
         return self.find_ring_conflict(hello.peer.name, hello.ring_id)
 

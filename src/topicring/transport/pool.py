@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 from topicring.model.manifest import Manifest
@@ -19,6 +20,7 @@ from topicring.transport.frames import RING
 from topicring.transport.health import PeerHealth
 from topicring.transport.hello import Hello, IncompatiblePeerError, Negotiation, Negotiator, Purpose
 from topicring.transport.link import Link
+from topicring.transport.nat import dial_any_address
 from topicring.transport.network import Network, Receiver
 
 logger = logging.getLogger(__name__)
@@ -171,7 +173,13 @@ class LinkPool:
             return None
         addresses.append(peer.address)
         self.overload.request_sample()  # A handshake costs as much CPU as many requests.
-        return self.tasks.spawn(self._dial_peer(peer, remote, is_bulk))
+        return self.tasks.spawn(self._run_dial(peer, remote, is_bulk))
+
+    def dial_peer(self, peer: PeerInfo, purpose: Purpose, timeout: float) -> Awaitable[Hello]:
+        dial = functools.partial(
+            self.negotiator.dial, name=peer.name, purpose=purpose, timeout=timeout
+        )
+        return dial_any_address(self.local, peer, dial)
 
     def check_ring_id(self, link: Link) -> None:
         if conflict := self.negotiator.find_ring_conflict(link.peer.name, link.ring_id):
@@ -194,14 +202,14 @@ class LinkPool:
         await self.tasks.close()
         await self.dispatcher.close()
 
-    async def _dial_peer(self, peer: PeerInfo, remote: Remote, is_bulk: bool) -> None:
+    async def _run_dial(self, peer: PeerInfo, remote: Remote, is_bulk: bool) -> None:
         channel = remote.channels[is_bulk]
         purpose: Purpose = "bulk" if is_bulk else "calls"
         failure = f"the link to {peer.name} closed as soon as it opened"
         loop = asyncio.get_running_loop()
         timer = loop.call_later(BULK_LINK_TIMEOUT, self._divert_bulk, remote) if is_bulk else None
         try:
-            await self.negotiator.dial(peer.address, peer.name, purpose, CONNECT_TIMEOUT)
+            await self.dial_peer(peer, purpose, CONNECT_TIMEOUT)
         except NotSentError as error:
             failure = str(error)
             # The owner reports a duplicate of this process once, and not for each peer.
@@ -234,8 +242,8 @@ class LinkPool:
         remote = self.remotes.get(hello.peer.name)
         if remote is None or remote.incarnation == hello.incarnation:
             return None
-        # Commands have no address, and several may run with the administrator's name.
-        link = next((link for link in remote.get_links() if link.peer.address), None)
+        # Several commands may run with the administrator's name.
+        link = next((link for link in remote.get_links() if not link.peer.is_command), None)
         return self.tasks.spawn(self._ping_process(link, link.send_ping())) if link else None
 
     async def _ping_process(self, link: Link, answer: asyncio.Future[bool]) -> PeerInfo | None:

@@ -69,9 +69,10 @@ class Exchange:
         self.session = create_session()
         self.calls = []
         self.recorder = Recorder(
-            self.session, self._get_urls, cluster.token, self.calls.append, REQUEST_TIMEOUT_MS
+            self.session, self._get_load_urls, cluster.token, self.calls.append, REQUEST_TIMEOUT_MS
         )
         self.running_names = [peer.name for peer in cluster.peers]
+        self.gateway_urls = []  # Further entry points, which the test itself starts and stops.
         self.loaded_rows = []
         self.history = self.workload = self._load_task = None
         self._subprocesses = {}
@@ -107,7 +108,10 @@ class Exchange:
         return self.cluster.get_peer(name).url
 
     def _get_urls(self):
-        return [self.get_url(name) for name in self.running_names]
+        return [*self.gateway_urls, *map(self.get_url, self.running_names)]
+
+    def _get_load_urls(self):
+        return self._get_urls() + self.gateway_urls * len(self.running_names)
 
     def get_pid(self, name):
         return (self._subprocesses.get(name) or self.cluster.get_peer(name)).pid

@@ -327,6 +327,8 @@ class CheckedClient:
 
     def _choose_node(self):
         nodes = [node for node in self._exchange.nodes.values() if node not in self.excluded_nodes]
+        if not self.excluded_nodes:  # A gateway may reach the ring only through those.
+            nodes += self._exchange.gateways * (1 + len(nodes) // 4)
         candidates = self._rng.choices(nodes, k=3)
         return next((node for node in candidates if node.peer is not None), candidates[0])
 

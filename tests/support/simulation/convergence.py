@@ -17,7 +17,8 @@ def find_unconverged_reason(peers):
             return f"peer {name} is not ready: {reason}"
         if peer.endpoint.overload.shed_level:
             return f"peer {name} still sheds load"
-        replica = peer.membership.replica
+        if (replica := peer.membership.replica) is None:
+            return f"peer {name} fits no range"
         groups[replica.log.identity.group_id].append(replica)
     for group_id, replicas in groups.items():
         if reason := _find_group_reason(replicas, peers):

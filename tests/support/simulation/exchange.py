@@ -65,6 +65,7 @@ class Exchange:
         self.hosts = []
         self.nodes = {}  # By name, without the decommissioned ones.
         self._first_drives = {}  # By credential, with those of decommissioned nodes.
+        self.gateways = []  # Not among `nodes`.
         self.watermarks = {}  # By peer name and host, for the nodes whose drives were copied.
         self.founder_images = {}  # The oldest backups.
         self.has_seeds = True  # Whether the nodes that start from now on get `--join` addresses.

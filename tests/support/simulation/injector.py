@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from tests.support.simulation.election_operator import run_cut_off_operator
 from tests.support.simulation.fault_model import FaultModel
 from tests.support.simulation.faults import FAULTS, HANDOFF_FAULTS, STEP_DISK_FAULTS
+from tests.support.simulation.gateways import inject_gateway_faults
 from tests.support.simulation.resources import ResourceLimits, wait_for_free_reserves
 from topicring.runtime.tasks import Signal, TaskSet
 
@@ -43,6 +44,8 @@ class FaultInjector:
             self._tasks.spawn(self._draw_faults(names, 1 / scenario.mean_fault_gap))
         if scenario.has_resource_limits:
             self._tasks.spawn(ResourceLimits(self).run())
+        if self.exchange.gateways and scenario.faults:
+            self._tasks.spawn(inject_gateway_faults(self))
         if scenario.has_cut_off_operator:
             self._tasks.spawn(run_cut_off_operator(self))
         if "old_backup" in scenario.faults:

@@ -65,6 +65,11 @@ class Node:
 
     @property
     def is_ready(self):
+        """A peer that fits no range serves, but has not reached the state that scripts await."""
+        return self.is_serving and (self.replica is not None or self.info.is_gateway)
+
+    @property
+    def is_serving(self):
         return self.peer is not None and self.peer.get_status().unready_reason is None
 
     @property

@@ -83,6 +83,8 @@ async def _recover_twice(exchange, rng, survivors):
         await _recover_once(exchange, rng, survivors)
         return
     exchange.counters["fault.rival_recoveries"] += 1
+    for gateway in exchange.gateways:  # So would these. The final check starts them again.
+        gateway.kill()
     first, second = survivors
     second.kill()
     await asyncio.sleep(1)

@@ -12,6 +12,7 @@ from tests.support.simulation.bootstrap import bootstrap_ring_with_crashes
 from tests.support.simulation.cpu import charge_table_operations
 from tests.support.simulation.disk import forbid_unexplained_damage
 from tests.support.simulation.exchange import Exchange
+from tests.support.simulation.gateways import add_random_gateways, check_gateways
 from tests.support.simulation.injector import FaultInjector
 from tests.support.simulation.invariants import check_rollback, check_stored_rows
 from tests.support.simulation.logs import capture_logs
@@ -89,6 +90,7 @@ async def start_ring(exchange):
 
 async def run_random_faults(exchange):
     await start_ring(exchange)
+    add_random_gateways(exchange)
     async with apply_load(exchange), contextlib.AsyncExitStack() as stack:
         if "random_balancer" in exchange.scenario.faults:
             stack.enter_context(patch_balancer(exchange.scheduler.create_rng("balancer")))
@@ -138,6 +140,7 @@ async def apply_load(exchange):
         await run_mistaken_recovery(exchange, workload)
     elif exchange.scenario.recovery_fault:
         await run_recovery_fault(exchange, workload)
+    await check_gateways(exchange, workload)
     await workload.check_service()
     for state in exchange.monitor.get_owning_states():
         check_stored_rows(history, state)

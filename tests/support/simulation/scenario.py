@@ -39,6 +39,7 @@ class Scenario:
     is_metadata_compressible: bool = False
     has_small_files: bool = False  # See small_files.py.
     worker_counts: tuple = ()  # Of the hosts in turn, each with one credential.
+    gateway_count: int = 0
     no_vote_fraction: float = 0.0  # Of the peers.
     trusted_fraction: float = 0.0  # Of the peers, which run with `--trust-disk`.
     has_cut_off_operator: bool = False  # Runs each `recover` that needs no grant.
@@ -88,6 +89,8 @@ def generate_scenario(seed, extra_faults=(), **overrides):
         scenario = _draw_layout(scenario)
         if "peer_count" not in overrides:
             scenario = _draw_workers(scenario)
+        gateway_count = random.Random(f"{seed}/gateways").choice((0, 0, 0, 0, 1, 2))
+        scenario = replace(scenario, gateway_count=gateway_count)
     scenario = replace(scenario, **overrides)
     if scenario.worker_counts:
         scenario = _adapt_to_workers(scenario, overrides)

@@ -7,6 +7,7 @@ import pytest
 from topicring.membership.lifecycle_state import (
     TRANSITIONS,
     Active,
+    Gateway,
     Left,
     LifecycleState,
     Unassigned,
@@ -22,8 +23,9 @@ def list_reachable_states(start):
 
 
 @pytest.mark.parametrize("state", typing.get_args(LifecycleState))
-def test_only_a_peer_that_has_left_cannot_reach_every_state(state):
-    expected = {Left} if state is Left else set(typing.get_args(LifecycleState))
+def test_only_a_gateway_and_a_peer_that_has_left_cannot_reach_every_state(state):
+    final_states = {Left: {Left}, Gateway: {Gateway, Left}}
+    expected = final_states.get(state, set(typing.get_args(LifecycleState)))
     assert list_reachable_states(state) == expected
 
 

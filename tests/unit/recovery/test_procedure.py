@@ -32,7 +32,7 @@ class FakeRing:
         gossip.range_map = RangeMap()
         context.endpoint.find_replacement_problem.return_value = None
         context.endpoint.is_connected = lambda peer: peer.name in self.later_replies
-        context.endpoint.probe_startup = mock.AsyncMock(return_value=False)
+        context.endpoint.is_starting = mock.AsyncMock(return_value=False)
         context.timing.max_lease_duration = 0.0
         context.runtime.rng.randrange = min
         self.fences = mock.Mock(fences=[], has_rivals=False, exchange_fences=mock.AsyncMock())

@@ -19,7 +19,9 @@ def test_cached_paths_equal_new_ones_after_any_change_of_members():
     ]
     local = records[0].members[0]
     endpoint = SimpleNamespace(local=local.peer)
-    gossip = SimpleNamespace(range_map=range_map, local_group_id=records[0].group_id)
+    gossip = SimpleNamespace(
+        range_map=range_map, local_group_id=records[0].group_id, is_gateway=False
+    )
     topology = Topology(endpoint, gossip, rng)
     for configuration_index in range(2, 400):
         index = rng.randrange(len(records))
@@ -44,7 +46,7 @@ def test_absence_and_return_pair_no_group_again():
     )
     range_map.merge_record(own)
     endpoint = SimpleNamespace(local=own.members[0].peer)
-    gossip = SimpleNamespace(range_map=range_map, local_group_id=own.group_id)
+    gossip = SimpleNamespace(range_map=range_map, local_group_id=own.group_id, is_gateway=False)
     topology = Topology(endpoint, gossip, rng)
     topology.get_paths(other)
     for index, absent_count in enumerate([2, 3, 0], start=2):
