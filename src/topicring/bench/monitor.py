@@ -8,7 +8,7 @@ import msgspec
 from topicring.bench.api import ExchangeApi
 from topicring.bench.http_client import HttpClient, Server
 from topicring.bench.settings import Settings
-from topicring.model.api import Ring, Status
+from topicring.model.api import Ring, Status, WorkerStatus
 
 POLL_INTERVAL = 0.5
 STATUS_TIMEOUT = 3.0
@@ -57,9 +57,11 @@ async def measure_idle_cpu(client: HttpClient, duration: float) -> dict[str, flo
     return cores
 
 
-async def read_statuses(client: HttpClient, query: str = "") -> dict[str, tuple[float, Status]]:
+async def read_statuses(
+    client: HttpClient, query: str = ""
+) -> dict[str, tuple[float, WorkerStatus]]:
     """Return the time and status of each peer that responds, by name."""
-    statuses = {}
+    statuses: dict[str, tuple[float, WorkerStatus]] = {}
 
     async def read_status(index: int, server: Server) -> None:
         await asyncio.sleep(index * STATUS_SPACING)
@@ -67,7 +69,8 @@ async def read_statuses(client: HttpClient, query: str = "") -> dict[str, tuple[
         http_status, body = await client.fetch_response(server, request, STATUS_TIMEOUT)
         if http_status == 200:
             status = msgspec.json.decode(body, type=Status)
-            statuses[status.name] = time.monotonic(), status
+            for worker in status.workers or [status]:
+                statuses[worker.name] = time.monotonic(), worker
 
     await asyncio.gather(*(read_status(*item) for item in enumerate(client.servers)))
     return statuses

@@ -1,7 +1,5 @@
 """The `cluster` commands, which run many peers on this host."""
 
-import gc
-import importlib
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -32,12 +30,11 @@ from topicring.cluster.manifest import describe_fit
 from topicring.cluster.state import ClusterDirectory
 from topicring.model.read_policy import RadiusPrediction
 from topicring.runtime.files import path_exists
+from topicring.server.forking import preload_peer_code
 from topicring.trust.authority import Authority
 
 _DEFAULT_PEER_COUNT = 10
-_PRELOADED_MODULES = ("cli.serve", "cli.bootstrap", "membership.founding", "server.process")
-# `ssl` and `socket` import these on first use, which would copy 1.5 MiB of pages into each peer.
-_LAZY_STANDARD_MODULES = ("_strptime", "encodings.idna")
+_PRELOADED_MODULES = ("topicring.cli.serve", "topicring.cli.bootstrap")
 
 _add_directory_option = click.option(
     "--data-dir",
@@ -207,15 +204,7 @@ def run_fork_server(
     context: click.Context, directory: ClusterDirectory, exchange_directory: Path, temporary: bool
 ) -> None:
     """Load the peer's code, and fork peers for the launcher that started this process."""
-    from topicring.server.preparation import prepare_process  # Loads numba.
-
-    gc.disable()  # Collections during the imports would take a tenth of their time.
-    for module_name in _PRELOADED_MODULES:
-        importlib.import_module(f"topicring.{module_name}")
-    for module_name in _LAZY_STANDARD_MODULES:
-        importlib.import_module(module_name)
-    prepare_process(Authority.load(exchange_directory).manifest)
-    gc.enable()
+    preload_peer_code(Authority.load(exchange_directory).manifest, _PRELOADED_MODULES)
     root_command = context.find_root().command
     serve_fork_requests(lambda arguments: root_command.main(arguments, prog_name="topicring"))
     if temporary:

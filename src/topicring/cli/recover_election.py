@@ -1,6 +1,7 @@
 """The part of `recover` that needs no grant: an election among a majority of intact disks."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import click
@@ -9,40 +10,56 @@ import msgspec
 from topicring.cli.interruption import report_interruption
 from topicring.cli.terminal import check_standard_stream, print_json, print_line
 from topicring.model.election import ElectionPlan
+from topicring.model.errors import UnavailableError
 from topicring.model.ring import COPY_COUNT
 from topicring.server.control import send_command
+from topicring.server.supervisor.directories import get_worker_directory, list_existing_workers
 
 
 def run_recovery_election(
     data_directory: Path, *, is_dry_run: bool, is_confirmed: bool, as_json: bool, timeout: float
 ) -> bool:
-    """Let the group of the peer on `data_directory` elect a leader, if a confirmation suffices.
+    """Let the group of each worker on `data_directory` elect a leader, if a confirmation suffices.
 
-    Return False, and print nothing, if the group has a leader, needs no operator or needs a grant.
+    Return False, and print nothing, if each has a leader, needs no operator or needs a grant.
     """
-    reply = send_command(data_directory, "plan-election", timeout)
-    if reply is None:
+    if not (plans := _fetch_plans(data_directory, timeout)):
         return False
-    plan = msgspec.convert(reply, ElectionPlan)
     if not as_json:
-        for line in _describe_plan(plan):
-            print_line(line)
+        for plan in plans.values():
+            for line in _describe_plan(plan):
+                print_line(line)
     if not is_dry_run:
         if not is_confirmed:
             check_standard_stream(0)
             click.confirm("Is that so? Elect a leader", abort=True)
         with report_interruption("The election continues. `topicring status` shows the result."):
-            send_command(data_directory, "run-election", timeout, plan_id=plan.plan_id)
+            for directory, plan in plans.items():
+                send_command(directory, "run-election", timeout, plan_id=plan.plan_id)
     if as_json:
-        print_json({"election": reply, "takeovers": [], "is_executed": not is_dry_run})
+        elections = {"election": next(iter(plans.values())), "elections": list(plans.values())}
+        print_json({**elections, "takeovers": [], "is_executed": not is_dry_run})
     elif is_dry_run:
         print_line("Dry run: nothing was changed.")
     else:
         print_line("Recovered. The group has a leader, and keeps every acknowledged write.")
-        if len(plan.electors) < COPY_COUNT:
+        if any(len(plan.electors) < COPY_COUNT for plan in plans.values()):
             print_line(f"It accepts writes once {COPY_COUNT} of its members run.")
         print_line("`topicring status` lists any other range that still has no leader.")
     return True
+
+
+def _fetch_plans(data_directory: Path, timeout: float) -> dict[Path, ElectionPlan]:
+    """Return one plan for each group, by the directory of a worker in it."""
+    plans: dict[Path, ElectionPlan] = {}
+    for number in list_existing_workers(data_directory):
+        directory = get_worker_directory(data_directory, number)
+        with suppress(*([UnavailableError] if number > 1 else [])):
+            if reply := send_command(directory, "plan-election", timeout):
+                plan = msgspec.convert(reply, ElectionPlan)
+                if all(other.electors != plan.electors for other in plans.values()):
+                    plans[directory] = plan
+    return plans
 
 
 def _describe_plan(plan: ElectionPlan) -> Iterator[str]:

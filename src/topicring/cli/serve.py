@@ -18,6 +18,7 @@ from topicring.cli.operator_options import (
     add_cors_origin_option,
 )
 from topicring.model.read_policy import DEFAULT_READ_POLICY, RadiusPrediction, ReadPolicy
+from topicring.model.worker_names import MAX_WORKER_COUNT
 from topicring.server.pid_file import hold_pid_file
 from topicring.server.settings import ProcessSettings
 
@@ -44,6 +45,15 @@ def _refuse_listener_options(context: click.Context) -> None:
             raise click.UsageError(f"--gateway accepts no peer connection: omit {option.opts[0]}")
 
 
+def _parse_worker_count(text: str) -> int | None:
+    """Return None for `auto`."""
+    if text == "auto":
+        return None
+    if not (re.fullmatch("[0-9]{1,3}", text) and 1 <= int(text) <= MAX_WORKER_COUNT):
+        raise click.BadParameter(f"expected auto or 1 to {MAX_WORKER_COUNT}, got {text!r}")
+    return int(text)
+
+
 @click.command("serve")
 @click.option(
     "--data-dir", "data_directory", type=DIRECTORY, required=True, help="Holds the peer's replica."
@@ -53,6 +63,15 @@ def _refuse_listener_options(context: click.Context) -> None:
 )
 @click.option(
     "--join", "seeds", type=ADDRESS, multiple=True, help="Any peer's address. Repeat for several."
+)
+@click.option(
+    "--workers",
+    "worker_count",
+    type=_parse_worker_count,
+    default="1",
+    metavar="N|auto",
+    help="Run this many peers, which share the ports and divide the memory and disk. auto is one "
+    "for each core and GiB.",
 )
 @click.option("--region", default="default", help="Replicas are spread over regions.")
 @click.option(
@@ -168,8 +187,10 @@ def _refuse_listener_options(context: click.Context) -> None:
     envvar="TOPICRING_LOG_LEVEL",
     show_envvar=True,
 )
-def serve_peer(advertise: str | None, pid_file: Path | None, **options: Any) -> None:
-    """Run one peer in the foreground.
+def serve_peer(
+    advertise: str | None, pid_file: Path | None, worker_count: int | None, **options: Any
+) -> None:
+    """Run one peer, or several workers, in the foreground.
 
     With an empty data directory, the peer joins through --join or waits for `bootstrap`; it never
     founds a ring. SIGTERM and SIGINT stop a peer that will return. SIGHUP reloads its
@@ -188,6 +209,12 @@ def serve_peer(advertise: str | None, pid_file: Path | None, **options: Any) -> 
         advertised_address=advertised_address, read_policy=read_policy, **options
     )
     with hold_pid_file(pid_file) if pid_file else nullcontext():
-        from topicring.server.process import run_peer_process  # Loads numba; `--help` should not.
+        # These load numba, which `--help` should not.
+        from topicring.server.process import has_other_workers, run_peer_process
 
-        run_peer_process(settings)
+        if worker_count == 1 and not has_other_workers(settings):
+            run_peer_process(settings)
+        else:
+            from topicring.server.supervisor.supervisor import run_supervisor
+
+            run_supervisor(settings, worker_count)

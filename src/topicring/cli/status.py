@@ -10,7 +10,7 @@ from topicring.cli.options import add_client_options
 from topicring.cli.terminal import format_range, print_json, print_line, print_table
 from topicring.client.sync_client import Client
 from topicring.curve.interval import KEY_SPACE_START
-from topicring.model.api import Ring, RingRange, Status
+from topicring.model.api import Ring, RingRange, Status, WorkerStatus
 from topicring.model.ring import COPY_COUNT
 
 _MAX_PRINTED_REFUSALS = 10
@@ -63,6 +63,7 @@ def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: 
         )
     else:
         _print_summary(peer, ring, summary)
+        _print_workers(peer)
         _print_ranges([entry for entry in ring.ranges if show_ranges or _list_conditions(entry)])
         if peer.refused_links:
             _print_refusals(peer.refused_links)
@@ -106,7 +107,18 @@ def _count_gaps(ring: Ring) -> int:
 
 
 def find_unsafe_reason(peer: Status, ring: Ring) -> str | None:
-    """Return why stopping `peer` now could interrupt service, or None."""
+    """Return why stopping `peer`, with all its workers, could interrupt service now, or None."""
+    names = {name for entry in ring.ranges for name in entry.voters + entry.learners}
+    for name in sorted(names.intersection(peer.stopped_workers)):
+        return f"worker {name} {peer.stopped_workers[name]}"
+    for worker in peer.workers or [peer]:
+        if reason := _find_worker_unsafe_reason(worker, ring):
+            return f"worker {worker.name}: {reason}" if peer.workers else reason
+    return None
+
+
+def _find_worker_unsafe_reason(peer: WorkerStatus, ring: Ring) -> str | None:
+    """A group has at most one voter of a host's workers, so each worker can be judged alone."""
     ranges = [entry for entry in ring.ranges if peer.name in entry.voters + entry.learners]
     if not ranges and peer.group_id is None:
         return None
@@ -158,6 +170,24 @@ def _print_summary(peer: Status, ring: Ring, summary: RingSummary) -> None:
         print_line(f"{label:<18}{value}")
     for warning in peer.warnings:
         print_line(f"{'Warning':<18}{warning}")
+
+
+def _print_workers(host: Status) -> None:
+    if not host.workers:
+        return
+    rows = [
+        (
+            worker.name,
+            worker.role,
+            format_range(worker.range.start, worker.range.end) if worker.range else "-",
+            f"{worker.descriptor_count:,}",
+            "; ".join([worker.unready_reason or "ready", *worker.warnings * (index > 0)]),
+        )
+        for index, worker in enumerate(host.workers)  # The summary has the first one's warnings.
+    ]
+    rows += [(name, "-", "-", "-", reason) for name, reason in host.stopped_workers.items()]
+    print_line()
+    print_table(("Worker", "Role", "Range", "Descriptors", "State"), rows, ("Descriptors",))
 
 
 def _describe_counts(peer: Status, ring: Ring, summary: RingSummary) -> str:

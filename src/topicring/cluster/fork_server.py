@@ -6,7 +6,6 @@ exchange JSON lines over the server's standard input and output. When the owner 
 dies, the server kills its children, except those that the owner has detached.
 """
 
-import logging
 import os
 import select
 import signal
@@ -16,14 +15,13 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import IO, NoReturn, cast
+from typing import IO, cast
 
 import msgspec
 import psutil
 
 from topicring.model.errors import TopicringError
-
-logger = logging.getLogger(__name__)
+from topicring.server.forking import fork_child
 
 CommandRunner = Callable[[list[str]], object]
 
@@ -171,38 +169,17 @@ def _run_child(request: _Fork, run_command: CommandRunner) -> int:
 
 
 def _fork_child(request: _Fork, run_command: CommandRunner) -> int:
-    if threading.active_count() > 1:
-        raise RuntimeError(f"cannot fork with threads running: {threading.enumerate()}")
-    log_descriptor = os.open(request.log_file, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
-    pid = os.fork()
-    if pid == 0:
-        _run_in_child(request.arguments, log_descriptor, run_command)
-    os.close(log_descriptor)
-    return pid
-
-
-def _run_in_child(
-    arguments: list[str], log_descriptor: int, run_command: CommandRunner
-) -> NoReturn:
-    exit_code = 1
-    try:
-        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    def run_in_child() -> None:
         os.setpgid(0, 0)  # A signal to this child's process group reaches no other child.
         null_descriptor = os.open(os.devnull, os.O_RDONLY)
         for target, source in enumerate((null_descriptor, log_descriptor, log_descriptor)):
             os.dup2(source, target)
         os.close(null_descriptor)
         os.close(log_descriptor)
-        run_command(arguments)
-        exit_code = 0
-    except SystemExit as system_exit:
-        exit_code = int(system_exit.code or 0)
-    except BaseException:
-        logger.exception("the command failed")
+        run_command(request.arguments)
+
+    log_descriptor = os.open(request.log_file, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+    try:
+        return fork_child(run_in_child)
     finally:
-        try:
-            sys.stdout.flush()
-            sys.stderr.flush()
-        finally:
-            os._exit(exit_code)  # Unwinding further would run the fork server's cleanup.
+        os.close(log_descriptor)

@@ -415,7 +415,7 @@ def describe_exchange(manifest: Manifest, max_metadata_bytes: int = MAX_METADATA
     return convert(asdict(manifest) | flags, Exchange)
 
 
-class Status(Struct, frozen=True, omit_defaults=True):
+class WorkerStatus(Struct, frozen=True, omit_defaults=True):
     """One peer's state. `pss_bytes` is present only if the request had `memory=true`."""
 
     name: str
@@ -458,6 +458,13 @@ class Status(Struct, frozen=True, omit_defaults=True):
     # What `init` predicted from its sample: for top-20 queries, in a ring of `expected_peers`.
     expected_peers_per_query: float | None = None
     expected_peers: int | None = None
+
+
+class Status(WorkerStatus, frozen=True):
+    """A peer's state. With `serve --workers`, that of the first worker that runs."""
+
+    workers: list[WorkerStatus] = []  # All that run, with `serve --workers`.
+    stopped_workers: dict[str, str] = {}  # Why, by name.
 
 
 class ProbeResponse(Struct, frozen=True):

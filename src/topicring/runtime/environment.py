@@ -74,7 +74,7 @@ class SystemRuntime:
     """The runtime of a real process. Create it after any fork, so that the seed is its own."""
 
     def __init__(self, max_memory_bytes: int | None = None) -> None:
-        self._max_memory_bytes = max_memory_bytes
+        self.max_memory_bytes = max_memory_bytes
         self.rng = random.Random()
         self._workers = ThreadPoolExecutor(_WORKER_COUNT, thread_name_prefix="worker")
         self._low_priority_worker = ThreadPoolExecutor(1, "low_priority", _lower_thread_priority)
@@ -103,7 +103,7 @@ class SystemRuntime:
         return time.time()
 
     def measure_available_memory(self) -> int:
-        return measure_available_memory(self._max_memory_bytes)
+        return measure_available_memory(self.max_memory_bytes)
 
     def get_cpu_time(self) -> float:
         return time.process_time()

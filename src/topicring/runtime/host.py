@@ -18,6 +18,7 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 _MEMORY_FILE_SYSTEMS = ("tmpfs", "ramfs")
+_CGROUP_PATHS = Path("/proc/self/cgroup"), Path("/sys/fs/cgroup")
 # By controller, which is "" in cgroup v2: the files with limits, and the keys of the usage. Above
 # `memory.high` the kernel throttles the process, and mapped files cannot be reclaimed cheaply.
 _CGROUP_FILES = {
@@ -72,11 +73,20 @@ def measure_available_memory(max_resident_bytes: int | None = None) -> int:
         for name, used in ((resource.RLIMIT_AS, usage.vms), (resource.RLIMIT_DATA, usage.data)):
             if (limit := resource.getrlimit(name)[0]) != resource.RLIM_INFINITY:
                 amounts.append(limit - used)
-        amounts += _list_cgroup_headroom(Path("/proc/self/cgroup"), Path("/sys/fs/cgroup"))
+        amounts += (limit - used for limit, used in _list_cgroup_limits(*_CGROUP_PATHS))
     except OSError as error:  # A limit that cannot be read on this host does not count.
         if error.errno in (errno.EMFILE, errno.ENFILE):
             raise
     return max(0, min(amounts))
+
+
+def measure_total_memory(max_resident_bytes: int | None = None) -> int:
+    """Return the lowest of the machine's memory, the cgroups' limits and `max_resident_bytes`."""
+    amounts = [max_resident_bytes or sys.maxsize]
+    with contextlib.suppress(OSError):  # A limit that cannot be read on this host does not count.
+        amounts.append(psutil.virtual_memory().total)
+        amounts += (limit for limit, _ in _list_cgroup_limits(*_CGROUP_PATHS))
+    return min(amounts)
 
 
 @_reuse_last_result(0.0)
@@ -103,8 +113,8 @@ def measure_cpu_wait_time() -> float:
     return int(Path("/proc/self/schedstat").read_bytes().split()[1]) / 1e9
 
 
-def _list_cgroup_headroom(membership_path: Path, root: Path) -> Iterator[int]:
-    """Yield each limit minus the mapped memory, for this process's cgroup and its ancestors."""
+def _list_cgroup_limits(membership_path: Path, root: Path) -> Iterator[tuple[int, int]]:
+    """Yield each limit and the mapped memory, for this process's cgroup and its ancestors."""
     for line in os.fsdecode(membership_path.read_bytes()).splitlines():
         _, controllers, name = line.split(":", 2)
         if controllers not in _CGROUP_FILES:
@@ -118,4 +128,4 @@ def _list_cgroup_headroom(membership_path: Path, root: Path) -> Iterator[int]:
                     usage = dict(
                         map(str.split, (directory / "memory.stat").read_text().splitlines())
                     )
-                    yield int(limit) - sum(int(usage.get(key, 0)) for key in usage_names)
+                    yield int(limit), sum(int(usage.get(key, 0)) for key in usage_names)

@@ -64,6 +64,8 @@ class ControlServer:
     Every other command runs to its end.
     """
 
+    address: bytes  # Set by `start`.
+
     def __init__(
         self,
         data_directory: Path,
@@ -85,7 +87,8 @@ class ControlServer:
             if not (is_out_of_space(error) and path_exists(path)):
                 raise DiskFailedError(f"cannot write {path}: {error}") from error
         listener = socket.socket(socket.AF_UNIX)
-        listener.bind(_read_address(self._data_directory))
+        self.address = _read_address(self._data_directory)
+        listener.bind(self.address)
         self._server = await asyncio.start_unix_server(
             self._accept_connection, sock=listener, limit=_MAX_REQUEST_BYTES
         )
@@ -179,6 +182,26 @@ def send_command(data_directory: Path, command: str, timeout: float, **arguments
                 f"the peer on {data_directory} exited or did not answer {command!r} within "
                 f"{timeout:g} seconds; the command may still take effect"
             )
+    return _decode_result(command, data)
+
+
+async def call_command(address: bytes, command: str, **arguments: Any) -> Any:
+    """Like `send_command`, for another worker of this process's user. Cancellation is passed on."""
+    try:
+        with socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as connection:
+            connection.connect(address)  # uvloop cannot connect to an abstract name.
+            _check_access(_get_remote_user(connection), os.geteuid())
+            reader, writer = await asyncio.open_unix_connection(
+                sock=connection.dup(), limit=_MAX_REQUEST_BYTES
+            )
+        with closing(writer):
+            writer.write(msgspec.json.encode(_Request(command, arguments)) + b"\n")
+            return _decode_result(command, await reader.readuntil())
+    except (OSError, asyncio.IncompleteReadError) as error:
+        raise UnavailableError(f"a worker exited before it answered {command!r}") from error
+
+
+def _decode_result(command: str, data: bytes | bytearray) -> Any:
     reply = msgspec.json.decode(data, type=_Reply)
     if reply.is_cancelled:
         raise CommandCancelledError(f"{command} was interrupted or timed out, and is cancelled")

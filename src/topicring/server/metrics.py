@@ -1,8 +1,10 @@
 """Prometheus metrics. Each server has its own registry; gauges are computed at scrape time."""
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from statistics import fmean
+from types import SimpleNamespace
+from typing import Any
 
 from prometheus_client import (
     CollectorRegistry,
@@ -29,6 +31,21 @@ _ROUND_BUCKETS = (1, 2, 3, 5, 8)
 # Observations reach the histograms in batches, in which prometheus-client runs with warm caches.
 MAX_BUFFERED_REQUESTS = 64
 RECENT_QUERY_COUNT = 1000
+
+# The name, description and type, and each sample's name, labels and value.
+ExportedFamily = tuple[str, str, str, list[tuple[str, dict[str, str], float]]]
+
+
+def render_worker_text(families_by_worker: Mapping[str, list[ExportedFamily]]) -> bytes:
+    """Return the metrics of all workers of a host, each with its name in the label `worker`."""
+    merged: dict[str, Metric] = {}
+    for worker_name, families in sorted(families_by_worker.items()):
+        for name, description, kind, samples in families:
+            family = merged.setdefault(name, Metric(name, description, kind))
+            for sample_name, labels, value in samples:
+                family.add_sample(sample_name, labels | {"worker": worker_name}, value)
+    collector: Any = SimpleNamespace(collect=merged.values)
+    return generate_latest(collector)
 
 
 class Metrics:
@@ -112,6 +129,13 @@ class Metrics:
     def render_text(self) -> bytes:
         self._flush_observations()
         return generate_latest(self._registry)
+
+    def export_families(self) -> list[ExportedFamily]:
+        self._flush_observations()
+        return [
+            (family.name, family.documentation, family.type, [s[:3] for s in family.samples])
+            for family in self._registry.collect()
+        ]
 
     def _flush_observations(self) -> None:
         for operation, status, duration, received_bytes, sent_bytes in self._buffered_requests:

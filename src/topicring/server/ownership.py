@@ -23,9 +23,11 @@ class _Owner(msgspec.Struct):
         return f"peer {self.name} of exchange {self.exchange_id}"
 
 
-async def claim_data_directory(disk: Disk, path: Path, credentials: Credentials) -> None:
+async def claim_data_directory(
+    disk: Disk, path: Path, credentials: Credentials, worker_name: str | None = None
+) -> None:
     """Record the owner of an unclaimed directory. Raise if it has another one."""
-    owner = _Owner(credentials.name, credentials.manifest.exchange_id)
+    owner = _Owner(worker_name or credentials.name, credentials.manifest.exchange_id)
     if (stored := await disk.read_value(_VALUE_NAME)) is None:
         await disk.write_value(_VALUE_NAME, msgspec.json.encode(owner))
     elif (stored_owner := msgspec.json.decode(stored, type=_Owner)) != owner:

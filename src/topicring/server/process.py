@@ -1,6 +1,7 @@
 """One peer as an operating-system process: real clock, network and disk, listeners and signals."""
 
 import asyncio
+import functools
 import logging
 import os
 import signal
@@ -9,13 +10,14 @@ import sys
 import threading
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack, ExitStack, suppress
+from contextlib import AbstractContextManager, AsyncExitStack, ExitStack, suppress
 from typing import Any
 
 import psutil
 import uvloop
 
 from topicring.membership.lifecycle import DISK_RETRY_DELAY
+from topicring.model.diagnosis import Finding
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
@@ -25,6 +27,7 @@ from topicring.runtime.host import read_boot_id
 from topicring.runtime.proxies import ProxySettings
 from topicring.runtime.tasks import TaskSet
 from topicring.server.control import CommandHandler, ControlServer
+from topicring.server.http.inspection import InspectionHandlers
 from topicring.server.http.server import HttpServer
 from topicring.server.logs import configure_logging
 from topicring.server.memory import release_free_memory, release_garbage
@@ -39,7 +42,10 @@ from topicring.server.settings import ProcessSettings
 from topicring.server.signals import STOP_SIGNALS, accept_reloads
 from topicring.server.stalls import log_stalls
 from topicring.server.startup import announce_startup_in_thread, may_hold_copy
-from topicring.server.streams import QueuedOutput, replace_standard_error
+from topicring.server.streams import replace_standard_error
+from topicring.server.supervisor.directories import list_existing_workers
+from topicring.server.supervisor.resources import Limits
+from topicring.server.supervisor.worker import Worker, diagnose_other_workers
 from topicring.server.tls_contexts import HttpsContext, PeerContexts
 from topicring.storage import watermark
 from topicring.storage.errors import DiskFailedError
@@ -54,31 +60,55 @@ from topicring.trust.tokens import TokenVerifier
 logger = logging.getLogger(__name__)
 
 STOP_TIMEOUT = 20.0
+LOADING_MESSAGE = "loading the kernels; the first start compiles them, for up to a minute"
 
 # The certificate of the credentials file may be outdated, so an ordinary start never presents it.
 _ISSUED_CERTIFICATE_DELAY = 1.0
 _BOOT_ID_PREFIX_LENGTH = 8  # Every range record repeats it for each member.
 
 
-def run_peer_process(settings: ProcessSettings) -> None:
+def run_peer_process(settings: ProcessSettings, worker: Worker | None = None) -> None:
     """Serve until SIGTERM, SIGINT or `leave`. Raises `TopicringError` if the peer cannot go on."""
     standard_error = replace_standard_error()
     credentials = Credentials.load(settings.credentials_path)
-    configure_logging(credentials.name, settings.log_level)
+    configure_logging(worker.name if worker else credentials.name, settings.log_level)
     watermark.check_runtime_directory(settings.runtime_directory)
-    process = _PeerProcess(settings, credentials, standard_error)
-    logger.info("loading the kernels; the first start compiles them, for up to a minute")
+    process = _PeerProcess(settings, credentials, worker)
+    process.warnings["logging"] = standard_error.describe_losses
+    process.load_certificates()
     with process.announce_startup():
-        prepare_process(credentials.manifest)
-        _check_memory_limit(settings.max_memory_bytes)
+        if worker is None:
+            logger.info(LOADING_MESSAGE)
+            prepare_process(credentials.manifest)
+            check_memory_limit(settings.max_memory_bytes, "--max-memory")
         uvloop.run(process.serve_until_stopped())
+
+
+def announce_startup(settings: ProcessSettings, credentials: Credentials) -> ExitStack:
+    """Answer startup probes until the result is closed."""
+    process = _PeerProcess(settings, credentials, None)
+    process.load_certificates()
+    return process.announce_startup()
+
+
+def has_other_workers(settings: ProcessSettings) -> bool:
+    """Return False also if the data directory fails, which the peer then reports and retries."""
+    process = _PeerProcess(settings, Credentials.load(settings.credentials_path), None)
+    with process.announce_slow_startup(), suppress(OSError):
+        return len(list_existing_workers(settings.data_directory)) > 1
+    return False
 
 
 class _PeerProcess:
     def __init__(
-        self, settings: ProcessSettings, credentials: Credentials, standard_error: QueuedOutput
+        self, settings: ProcessSettings, credentials: Credentials, worker: Worker | None
     ) -> None:
-        self._standard_error = standard_error
+        self.warnings: dict[str, Callable[[], str | None]] = {}  # By cause.
+        if worker:
+            self.warnings["workers"] = worker.get_warning
+        self._worker = worker
+        self._name = worker.name if worker else credentials.name
+        self._peer_listener = worker.peer_listener if worker else settings.peer_listen_address
         self._settings = settings
         self._credentials = credentials
         self._stop_requested = asyncio.Event()
@@ -86,6 +116,9 @@ class _PeerProcess:
         self._leave_clients: list[psutil.Process] = []  # Those that this process's exit would kill.
         self._fatal_error: TopicringError | None = None
         self._announcement = ExitStack()
+
+    def load_certificates(self) -> None:
+        settings = self._settings
         self._peer_contexts = contexts = self._load_peer_contexts()
         contexts.change_callbacks.append(self._record_expiries)
         self._https_context = (
@@ -100,20 +133,25 @@ class _PeerProcess:
         self._record_expiries()
 
     def _load_peer_contexts(self) -> PeerContexts:
-        """This is the first read of the data directory, which may fail or hang."""
         settings, issued = self._settings, self._credentials
+        directories = settings.data_directory, self._worker.host_directory if self._worker else None
+        with self.announce_slow_startup():
+            while True:
+                try:
+                    return PeerContexts(issued, settings.credentials_path, *directories)
+                except DiskFailedError as error:
+                    self._check_retry(error)
+                time.sleep(DISK_RETRY_DELAY)
+
+    def announce_slow_startup(self) -> AbstractContextManager[None]:
+        """For the first reads of the data directory, which may fail or hang."""
+        issued = self._credentials
 
         def create_endpoint() -> Endpoint:
             contexts = issued.create_server_context(), issued.create_client_context()
             return self._create_endpoint(self._create_network(*contexts))
 
-        with announce_startup_in_thread(create_endpoint, _ISSUED_CERTIFICATE_DELAY):
-            while True:
-                try:
-                    return PeerContexts(issued, settings.credentials_path, settings.data_directory)
-                except DiskFailedError as error:
-                    self._check_retry(error)
-                time.sleep(DISK_RETRY_DELAY)
+        return announce_startup_in_thread(create_endpoint, _ISSUED_CERTIFICATE_DELAY)
 
     def _check_retry(self, error: DiskFailedError) -> None:
         """Raise `error` if no copy is at stake."""
@@ -184,14 +222,20 @@ class _PeerProcess:
         settings = self._settings
         disk = self._open_disk()
         cleanup.push_async_callback(disk.close)
-        await claim_data_directory(disk, settings.data_directory, self._credentials)
+
+        def apply_limits(limits: Limits) -> None:
+            runtime.max_memory_bytes, disk.max_bytes = limits
+
+        if self._worker:
+            apply_limits(self._worker.get_limits())
+        await claim_data_directory(disk, settings.data_directory, self._credentials, self._name)
         self._announcement.close()  # The peer's own listener continues it.
         contexts = self._peer_contexts
         network = self._create_network()
         verifier = contexts.credentials.create_token_verifier()
         peer = self._create_peer(runtime, network, disk, verifier)
         peer.certificate_expiries = self._certificate_expiries
-        peer.process_warnings["logging"] = self._standard_error.describe_losses
+        peer.process_warnings.update(self.warnings)
         renewals = RenewalService(contexts, verifier, network, peer.endpoint, peer.gossip)
         peer.process_warnings["retired_key"] = renewals.get_retired_key_warning
         RevocationEnforcer(verifier, peer.endpoint, peer.gossip)
@@ -205,10 +249,6 @@ class _PeerProcess:
         cleanup.push_async_callback(tasks.close)
         tasks.spawn(renewals.publish_changes())
 
-        control_server = self._create_control_server(peer, disk, verifier)
-        await control_server.start()
-        cleanup.push_async_callback(control_server.close)
-
         http_server = HttpServer(
             peer,
             verifier,
@@ -217,9 +257,19 @@ class _PeerProcess:
             settings.is_behind_tls_proxy,
             settings.trusted_proxies,
             settings.cors_origins,
+            self._worker,
         )
+        control_server = self._create_control_server(peer, disk, verifier, http_server.inspection)
+        await control_server.start()
+        cleanup.push_async_callback(control_server.close)
         await _start_listener(http_server.start, f"the HTTP API on {settings.http_listen_address}")
         cleanup.push_async_callback(http_server.close)
+        if worker := self._worker:
+            worker_tasks = TaskSet()
+            cleanup.push_async_callback(worker_tasks.close)
+            worker_tasks.spawn(worker.report_state(peer, control_server.address, apply_limits))
+            if worker.is_retiring:
+                worker_tasks.spawn(worker.retire(lambda: self._leave_exchange(peer, disk)))
         logger.info(
             "listening",
             extra={
@@ -233,7 +283,7 @@ class _PeerProcess:
     def _open_disk(self) -> SystemDisk:
         settings, credentials = self._settings, self._credentials
         path = watermark.get_watermark_path(
-            settings.runtime_directory, credentials.manifest.exchange_id, credentials.name
+            settings.runtime_directory, credentials.manifest.exchange_id, self._name
         )
         return SystemDisk(settings.data_directory, path, settings.max_disk_bytes)
 
@@ -248,7 +298,7 @@ class _PeerProcess:
         )
         if self._settings.is_gateway:
             return TlsNetwork(None, server, client, ProxySettings())
-        return TlsNetwork(self._settings.peer_listen_address, server, client)
+        return TlsNetwork(self._peer_listener, server, client)
 
     def _build_peer_info(self) -> PeerInfo:
         settings, address, local_address = self._settings, "", ""
@@ -258,7 +308,7 @@ class _PeerProcess:
                 settings.peer_listen_address, address
             )
         return PeerInfo(
-            self._credentials.name,
+            self._name,
             address,
             settings.host,
             settings.region,
@@ -289,27 +339,45 @@ class _PeerProcess:
         peer.traffic = network.traffic
         return peer
 
+    async def _leave_exchange(self, peer: Peer, disk: SystemDisk) -> None:
+        logger.info("leaving the exchange")
+        await peer.leave()
+        disk.delete_watermark()
+        if self._worker:
+            self._worker.record_departure()
+        self._stop_requested.set()
+
     def _create_control_server(
-        self, peer: Peer, disk: SystemDisk, verifier: TokenVerifier
+        self, peer: Peer, disk: SystemDisk, verifier: TokenVerifier, inspection: InspectionHandlers
     ) -> ControlServer:
+        worker = self._worker
+
         async def leave_exchange(arguments: dict[str, Any]) -> int | None:
-            logger.info("leaving the exchange")
-            await peer.leave()
-            disk.delete_watermark()
-            self._stop_requested.set()
+            leave = functools.partial(self._leave_exchange, peer, disk)
+            await (worker.leave_host(leave) if worker else leave())
             if not _may_exit_kill_client(arguments.get("client_pid"), self._first_parent_pid):
-                return os.getpid()
+                return os.getppid() if worker else os.getpid()
             with suppress(KeyError, psutil.NoSuchProcess):
                 self._leave_clients.append(psutil.Process(arguments["client_pid"]))
             return None
 
         async def get_removal_obstacle(_: dict[str, Any]) -> str | None:
-            return current.removal_obstacle if (current := peer.membership.current) else None
+            obstacles = [current.removal_obstacle if (current := peer.membership.current) else None]
+            if worker and worker.number == 1:
+                obstacles += (await worker.call_workers("get-removal-obstacle")).values()
+            return next((obstacle for obstacle in obstacles if isinstance(obstacle, str)), None)
+
+        async def run_checks(_: dict[str, Any]) -> list[Finding]:
+            findings = await peer.doctor.run_checks()
+            if worker:
+                findings += diagnose_other_workers(await inspection.describe_host(), worker.name)
+            return findings
 
         handlers: dict[str, CommandHandler] = {
             "leave": leave_exchange,
             "get-removal-obstacle": get_removal_obstacle,
-            "doctor": lambda _: peer.doctor.run_checks(),
+            "doctor": run_checks,
+            **inspection.create_worker_commands(),
             **create_recovery_handlers(peer.recovery, verifier),
             "plan-election": lambda _: peer.election.plan_election(),
             "run-election": lambda arguments: peer.election.run_election(
@@ -331,11 +399,11 @@ class _PeerProcess:
             self._certificate_expiries[kind] = context.expires_at
 
 
-def _check_memory_limit(max_bytes: int | None) -> None:
+def check_memory_limit(max_bytes: int | None, description: str) -> None:
     min_bytes = psutil.Process().memory_info().rss + MEMORY_MARGIN_BYTES
     if max_bytes is not None and max_bytes < min_bytes:
         raise TopicringError(
-            f"--max-memory is {format_bytes(max_bytes)}, but a peer without descriptors needs "
+            f"{description} is {format_bytes(max_bytes)}, but a peer without descriptors needs "
             f"{format_bytes(min_bytes)}"
         )
 

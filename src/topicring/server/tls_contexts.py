@@ -74,7 +74,14 @@ class PeerContexts(_ExpiringContext):
 
     remedy = "other peers refuse it: install new credentials from `topicring issue-peer`"
 
-    def __init__(self, credentials: Credentials, credentials_path: Path, data_directory: Path):
+    def __init__(
+        self,
+        credentials: Credentials,
+        credentials_path: Path,
+        data_directory: Path,
+        host_directory: Path | None = None,
+    ) -> None:
+        """A worker also reads the first one's `host_directory`: it may have missed a renewal."""
         self.description = f"the certificate of peer {credentials.name!r}"
         self.change_callbacks: list[Callable[[], None]] = []
         self._credentials_path = credentials_path
@@ -83,7 +90,9 @@ class PeerContexts(_ExpiringContext):
         self._save_lock = asyncio.Lock()
         # One thread, because a write whose thread could not start runs later, and must run first.
         self._writer = ThreadPoolExecutor(1, "renewal")
-        self._set_credentials(self._apply_stored_renewal(credentials))
+        for directory in dict.fromkeys([host_directory or data_directory, data_directory]):
+            credentials = self._apply_stored_renewal(credentials, directory / _RENEWAL_FILE)
+        self._set_credentials(credentials)
         self._check_expiry(self.expires_at)
         self._saved_renewal = self._build_renewal()
 
@@ -123,19 +132,23 @@ class PeerContexts(_ExpiringContext):
         current = self.credentials
         return _Renewal(self._issued_certificate, current.certificate, current.root_updates)
 
-    def _apply_stored_renewal(self, credentials: Credentials) -> Credentials:
+    def _apply_stored_renewal(self, credentials: Credentials, path: Path) -> Credentials:
         try:
-            renewal = msgspec.json.decode(self._renewal_path.read_bytes(), type=_Renewal)
+            renewal = msgspec.json.decode(path.read_bytes(), type=_Renewal)
         except FileNotFoundError:
             return credentials
         except (OSError, ValueError) as error:
             error_type = DiskFailedError if isinstance(error, OSError) else InvalidRequestError
             raise error_type(
-                f"cannot read {self._renewal_path}: {error}. Delete it, and the peer uses only "
+                f"cannot read {path}: {error}. Delete it, and the peer uses only "
                 "its credentials file"
             ) from error
-        if renewal.issued_certificate == credentials.certificate:
-            credentials = msgspec.structs.replace(credentials, certificate=renewal.certificate)
+        renewed = msgspec.structs.replace(credentials, certificate=renewal.certificate)
+        if renewal.issued_certificate == self._issued_certificate and (
+            credentials.certificate == self._issued_certificate
+            or renewed.read_certificate_expiry() > credentials.read_certificate_expiry()
+        ):
+            credentials = renewed
         return credentials.add_root_updates(renewal.root_updates)
 
     def _set_credentials(self, credentials: Credentials) -> None:

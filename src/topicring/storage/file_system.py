@@ -14,6 +14,9 @@ from topicring.storage.errors import DiskFailedError, DiskFullError
 # On ext4, the sync of one file delays that of all others, so a large file is synced in parts.
 MAX_UNSYNCED_BYTES = 8 << 20
 
+# In the data directory of a host's first worker: those of the others, which count for themselves.
+WORKERS_DIRECTORY = "workers"
+
 
 class FileStatus(NamedTuple):
     inode: Hashable
@@ -139,8 +142,8 @@ def measure_files(file_system: FileSystem, directory: str) -> dict[Hashable, int
                 path = f"{directory}/{name}"
                 if (status := file_system.find_status(path)) is None:
                     continue
-                if status.is_directory:
-                    sizes |= measure_files(file_system, path)
-                else:
+                if not status.is_directory:
                     sizes[status.inode] = status.byte_count
+                elif name != WORKERS_DIRECTORY:
+                    sizes |= measure_files(file_system, path)
     return sizes

@@ -17,6 +17,7 @@ from tests.support.faults.recorder import Recorder, create_idempotency_key, crea
 from tests.support.faults.workload import Workload, create_topics
 from tests.support.waiting import wait_until_async
 from topicring import LocalCluster
+from topicring.model.worker_names import get_credential_name
 
 # Both are far above the usual durations, so that a loaded machine does not fail a test.
 CONDITION_TIMEOUT = 120
@@ -113,6 +114,10 @@ class Exchange:
     def _get_load_urls(self):
         return self._get_urls() + self.gateway_urls * len(self.running_names)
 
+    def get_process(self, name):
+        """Return the `Popen` of a peer that `spawn_peer` has started."""
+        return self._subprocesses[name]
+
     def get_pid(self, name):
         return (self._subprocesses.get(name) or self.cluster.get_peer(name)).pid
 
@@ -131,7 +136,12 @@ class Exchange:
         return await fetch_json(self.session, self.get_url(name) + "/v1/status")
 
     async def fetch_statuses(self):
-        return await asyncio.gather(*map(self.fetch_status, self.running_names))
+        """Return one for each worker, and None for each that does not answer."""
+        statuses = []
+        for host in await asyncio.gather(*map(self.fetch_status, self.running_names)):
+            statuses += host.get("workers", [host]) if host else [None]
+            statuses += [None] * len(host.get("stopped_workers", ()) if host else ())
+        return statuses
 
     async def fetch_ring(self, name):
         return await fetch_json(self.session, self.get_url(name) + "/v1/ring")
@@ -299,6 +309,7 @@ def is_healthy(statuses, ranges):
     """The map is gossiped and may be stale, so it has to agree with each peer's own status."""
     if not all(status and status["ready"] for status in statuses):
         return False
+    credential_count = len({get_credential_name(status["name"]) for status in statuses})
     for key_range in ranges:
         members = [status for status in statuses if status["group_id"] == key_range["group"]]
         names = {status["name"] for status in members}
@@ -307,7 +318,7 @@ def is_healthy(statuses, ranges):
             or key_range["leader"] not in names
             or any(status["leader_name"] != key_range["leader"] for status in members)
             or not names <= set(get_members(key_range))
-            or len(names & set(key_range["healthy_voters"])) < min(5, len(statuses))
+            or len(names & set(key_range["healthy_voters"])) < min(5, credential_count)
         ):
             return False
     return {status["group_id"] for status in statuses} == {

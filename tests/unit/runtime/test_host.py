@@ -18,7 +18,8 @@ def test_every_enclosing_cgroup_limits_the_memory(tmp_path):
     }.items():
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(content)
-    headroom = host._list_cgroup_headroom(tmp_path / "membership", tmp_path)
+    limits = host._list_cgroup_limits(tmp_path / "membership", tmp_path)
+    headroom = (limit - used for limit, used in limits)
     assert list(headroom) == [780, 450, 350]
 
 

@@ -4,15 +4,19 @@ import errno
 import functools
 from importlib import resources
 
+import msgspec
 import psutil
 
 from topicring.model import api
-from topicring.model.errors import OverloadedError, UnavailableError
+from topicring.model.errors import OverloadedError, TopicringError, UnavailableError
+from topicring.model.worker_names import parse_worker_name
+from topicring.server.control import CommandHandler
 from topicring.server.http.parameters import parse_boolean
 from topicring.server.http.responses import NO_STORE, Response, encode_json
 from topicring.server.http.routing import Operation, RoutedRequest
-from topicring.server.metrics import CONTENT_TYPE, Metrics
+from topicring.server.metrics import CONTENT_TYPE, ExportedFamily, Metrics, render_worker_text
 from topicring.server.peer import Peer
+from topicring.server.supervisor.worker import Worker
 from topicring.server.views import describe_ring, describe_status
 
 _ASSET_TYPES = {
@@ -34,9 +38,36 @@ _ASSET_HEADERS = {
 
 
 class InspectionHandlers:
-    def __init__(self, peer: Peer, metrics: Metrics) -> None:
+    def __init__(self, peer: Peer, metrics: Metrics, worker: Worker | None = None) -> None:
         self._peer = peer
         self._metrics = metrics
+        self._worker = worker
+
+    def create_worker_commands(self) -> dict[str, CommandHandler]:
+        """Return the control commands by which one worker answers for its whole host."""
+
+        async def export_metrics(_: object) -> list[ExportedFamily]:
+            return self._metrics.export_families()
+
+        return {
+            "get-status": lambda arguments: self._describe_status(arguments["has_memory"]),
+            "get-metrics": export_metrics,
+        }
+
+    async def describe_host(self, has_memory: bool = False) -> api.Status:
+        """Return the status of the first worker that answers, with those of all in `workers`."""
+        status = await self._describe_status(has_memory)
+        if self._worker is None:
+            return status
+        statuses, reasons = [status], {}
+        results = await self._worker.call_workers("get-status", has_memory=has_memory)
+        for name, result in results.items():
+            if isinstance(result, TopicringError):
+                reasons[name] = str(result)
+            else:
+                statuses.append(msgspec.convert(result, api.Status))
+        statuses.sort(key=lambda status: parse_worker_name(status.name))
+        return msgspec.structs.replace(statuses[0], workers=[*statuses], stopped_workers=reasons)
 
     def list_operations(self) -> list[Operation]:
         return [
@@ -67,8 +98,12 @@ class InspectionHandlers:
 
     async def _get_status(self, call: RoutedRequest) -> Response:
         """Return this peer's state."""
+        has_memory = parse_boolean(call.parameters, "memory")
+        return Response(encode_json(await self.describe_host(has_memory)))
+
+    async def _describe_status(self, has_memory: bool) -> api.Status:
         pss_bytes = None
-        if parse_boolean(call.parameters, "memory"):
+        if has_memory:
             # The kernel walks the page tables for this, which takes milliseconds.
             try:
                 memory = await self._peer.runtime.run_in_worker(psutil.Process().memory_full_info)
@@ -79,8 +114,7 @@ class InspectionHandlers:
                     "memory=true needs a file descriptor, and none is free"
                 ) from error
             pss_bytes = memory.pss
-        status = describe_status(self._peer, pss_bytes, self._metrics.compute_mean_fanout())
-        return Response(encode_json(status))
+        return describe_status(self._peer, pss_bytes, self._metrics.compute_mean_fanout())
 
     async def _check_live(self, call: RoutedRequest) -> Response:
         """Succeed while the process serves HTTP."""
@@ -96,7 +130,12 @@ class InspectionHandlers:
     async def _get_metrics(self, call: RoutedRequest) -> Response:
         """Return metrics in the Prometheus text format."""
         headers = ("Content-Type", CONTENT_TYPE), NO_STORE
-        return Response(self._metrics.render_text(), headers=headers)
+        if self._worker is None:
+            return Response(self._metrics.render_text(), headers=headers)
+        results = await self._worker.call_workers("get-metrics")
+        families = {name: f for name, f in results.items() if not isinstance(f, TopicringError)}
+        families[self._worker.name] = self._metrics.export_families()
+        return Response(render_worker_text(families), headers=headers)
 
 
 def list_asset_operations() -> list[Operation]:

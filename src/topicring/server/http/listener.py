@@ -14,6 +14,7 @@ from ssl import SSLContext
 from topicring.runtime.tasks import TaskSet
 from topicring.server.http.connections import STALL_TIMEOUT
 from topicring.server.http.tls import TlsTransport
+from topicring.transport.shared_port import PassedListener
 from topicring.transport.sockets import bind_sockets, limit_connection_count
 
 # A connection that overflows the backlog waits a second for its retransmission.
@@ -38,6 +39,11 @@ class Listener:
             MAX_OPENING_CONNECTIONS, OPENING_DESCRIPTOR_SHARE
         )
         self._tasks = TaskSet(is_critical=False)
+
+    def accept_passed_connections(self, listener: PassedListener) -> None:
+        """A worker calls this instead of `start`."""
+        self._sockets = [listener.dup()]
+        self._watch_socket(self._sockets[0])
 
     async def start(self, host: str, port: int) -> int:
         """Listen, and return the bound port."""

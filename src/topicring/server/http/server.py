@@ -51,6 +51,7 @@ from topicring.server.http.tcp_state import measure_receive_age
 from topicring.server.http.writes import WriteHandlers
 from topicring.server.metrics import Metrics
 from topicring.server.peer import Peer
+from topicring.server.supervisor.worker import Worker
 from topicring.transport.address import parse_address
 from topicring.trust.tokens import TokenVerifier
 
@@ -79,7 +80,9 @@ class HttpServer:
         is_behind_tls_proxy: bool,
         trusted_proxies: Sequence[IpNetwork] = (),
         cors_origins: Sequence[str] = (),
+        worker: Worker | None = None,
     ) -> None:
+        self._worker = worker
         self._runtime = peer.runtime
         self._admission = peer.coordinator.admission
         self._overload = self._admission.monitor
@@ -92,10 +95,11 @@ class HttpServer:
         self._is_encrypted = ssl_context is not None or is_behind_tls_proxy
         self._metrics = metrics = Metrics(peer)
         self._budget = TransferBudget(peer.runtime)
+        self.inspection = InspectionHandlers(peer, metrics, worker)
         self._operations = [
             *ReadHandlers(peer.manifest, peer.coordinator, metrics).list_operations(),
             *WriteHandlers(peer.manifest, peer.coordinator, metrics).list_operations(),
-            *InspectionHandlers(peer, metrics).list_operations(),
+            *self.inspection.list_operations(),
             Operation("openapi", "GET", "/openapi.json", self._get_openapi, "local", dict),
             *list_asset_operations(),
         ]
@@ -113,7 +117,10 @@ class HttpServer:
         """Listen. Afterwards `port` is the bound port, also if the listen address had port 0."""
         self._connections = ConnectionManager(self._handle_request)
         listener = Listener(self._connections, self._ssl_context)
-        self.port = await listener.start(self._host, self.port)
+        if self._worker:
+            listener.accept_passed_connections(self._worker.http_listener)
+        else:
+            self.port = await listener.start(self._host, self.port)
         self._listener = listener
 
     async def close(self) -> None:

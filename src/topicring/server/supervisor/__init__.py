@@ -1,0 +1,1 @@
+"""`serve --workers`: several peers with one credential, one pair of ports and one parent."""
