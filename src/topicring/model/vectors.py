@@ -1,5 +1,6 @@
 """Validation and the canonical float32 form of vectors. NumPy only: the client imports this."""
 
+import itertools
 import math
 import numbers
 import reprlib
@@ -62,6 +63,15 @@ def canonicalize_vectors(values: object, dimensions: int, metric: Metric) -> Vec
         if vectors.any(axis=1).all():
             return _normalize_vectors(vectors)
     return _canonicalize_rows(values, dimensions, metric)
+
+
+def stack_vectors(rows: list[list[float]], dimensions: int) -> object:
+    """Return `rows` as an array, faster than NumPy; or unchanged, if one has another length."""
+    try:
+        data = b"".join(itertools.starmap(struct.Struct(f"{dimensions}d").pack, rows))
+    except struct.error:
+        return rows
+    return np.frombuffer(data).reshape(-1, dimensions)
 
 
 def _canonicalize_rows(values: object, dimensions: int, metric: Metric) -> Vectors:

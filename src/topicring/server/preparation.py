@@ -19,6 +19,7 @@ from topicring.index import compilation, landmarks
 from topicring.index.key_index import warm_up_key_index
 from topicring.index.search.traversal import find_nearest_rows
 from topicring.model.batch import build_batch
+from topicring.model.json_structure import warm_up_json_kernels
 from topicring.model.manifest import Manifest
 from topicring.runtime.host import measure_available_memory
 from topicring.server.memory import tune_allocator
@@ -42,6 +43,7 @@ def prepare_process(manifest: Manifest) -> None:
         landmarks.warm_up_kernels(manifest.dimensions)
         coordinator.warm_up_kernels(manifest)
         warm_up_key_index()
+        warm_up_json_kernels()
         build_batch(manifest, "publisher", np.ones((1, manifest.dimensions)), ["source"]).take([0])
     compilation.warm_up_kernels(manifest)
     warm_up_verification()

@@ -45,6 +45,21 @@ def test_slices_hold_every_item_once(rows, window_bytes, indent):
         assert msgspec.to_builtins(decode_items(body)) == rows
 
 
+@given(st.lists(st.tuples(TEXT, VALUES), max_size=4), st.booleans(), st.integers(0, 70))
+def test_large_body_is_refused_exactly_if_it_repeats_a_key(members, is_ascii, padding):
+    texts = (
+        f"{json.dumps(key, ensure_ascii=is_ascii and index % 2)} : {json.dumps(value)}"
+        for index, (key, value) in enumerate(members)
+    )
+    row = f'{{"vector":[1],"source":"{"s" * (1024 + padding)}","metadata":{{{",".join(texts)}}}}}'
+    body = f'{{"descriptors":[{row},{row}]}}'.encode()
+    if len(dict(members)) == len(members):
+        assert [item.metadata for item in decode_items(body)] == [dict(members)] * 2
+    else:
+        with pytest.raises(InvalidRequestError, match="must occur once"):
+            decode_items(body)
+
+
 def test_mutated_body_is_accepted_only_as_whole_body_decoding_would(monkeypatch):
     monkeypatch.setattr(decoding, "SLICE_ITEM_COUNT", 1)
     monkeypatch.setattr(decoding, "WINDOW_BYTES", 37)

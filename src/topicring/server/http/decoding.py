@@ -8,10 +8,10 @@ from collections.abc import Callable, Iterator
 from typing import Any, Generic, TypeVar
 
 import msgspec
-import numpy as np
 
 from topicring.model.api import MAX_BATCH_SIZE, MAX_ITEM_BYTES
 from topicring.model.errors import ErrorReason, InvalidRequestError, TooLargeError
+from topicring.model.json_structure import find_separators, may_repeat_keys
 from topicring.model.json_text import check_unique_keys, parse_number
 from topicring.server.http.bodies import Body
 
@@ -25,15 +25,15 @@ _MAX_SEARCHED_VALUES = 32_768
 
 _DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _BLANK_PATTERN = re.compile(rb"[ \t\r\n]++")
-_IS_STRUCTURAL = bytes(byte in b'"[]{},' for byte in range(256))
-_DEPTH_STEPS = np.array([(byte in b"[{") - (byte in b"]}") for byte in range(256)], np.int8)
+_MIN_SCANNED_BYTES = 1024  # With cold caches, a kernel's call costs more than a shorter check.
 
 
 def decode_body(decoder: msgspec.json.Decoder[T], body: Body, first_index: int = 0) -> T:
     """`first_index` is that of the first item, if `body` is a slice of a batch."""
     try:
         request = decoder.decode(body)
-        check_unique_keys(str(body, "utf-8"))
+        if len(body) < _MIN_SCANNED_BYTES or may_repeat_keys(bytes(body)):
+            check_unique_keys(str(body, "utf-8"))
     except _DECODE_ERRORS as error:
         message = _describe_failure(error, body, first_index)  # Starts with the field's path.
         reason = ErrorReason.INVALID_ITEM if message.startswith("descriptors[") else None
@@ -117,20 +117,11 @@ def _find_separators(body: Body, blank_offsets: list[int]) -> Iterator[list[int]
             blank_offsets.append(offset)
             offset, last_separator = offset + len(window), last_separator + len(window)
             continue
-        if b"\\" in window:
-            window = window.replace(b"\\\\", b"__").replace(b'\\"', b"__")
-        positions = np.flatnonzero(np.frombuffer(window.translate(_IS_STRUCTURAL), np.bool_))
-        if len(positions):
-            characters = np.frombuffer(window, np.uint8)[positions]
-            is_outside = np.logical_xor.accumulate(characters == ord('"')) == is_in_string
-            depths = depth + np.cumsum(_DEPTH_STEPS[characters] * is_outside)
-            is_comma = is_outside & (characters == ord(","))
-            separators = (offset + positions[is_comma & (depths == 2)]).tolist()
-            is_in_string, depth = not is_outside[-1], int(depths[-1])
-            last_separator = separators[-1] if separators else last_separator
-            yield separators
-        # A final backslash escapes the first byte after the window.
-        offset += len(window) + window.endswith(b"\\")
+        positions, length, depth, is_in_string = find_separators(bytes(window), depth, is_in_string)
+        separators = (offset + positions).tolist()
+        last_separator = separators[-1] if separators else last_separator
+        yield separators
+        offset += length
 
 
 class _NonFiniteLiteral(str):

@@ -26,6 +26,7 @@ from topicring.model.json_text import parse_number
 from topicring.model.manifest import Manifest
 from topicring.model.request_id import add_request_scope
 from topicring.model.topic_space import check_topic_space
+from topicring.model.vectors import stack_vectors
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.server.http.decoding import SLICE_ITEM_COUNT, BatchDecoder, decode_body
 from topicring.server.http.responses import Response, describe_error, encode_json
@@ -278,7 +279,7 @@ class WriteHandlers:
             return build_batch(
                 self._manifest,
                 [_resolve_publisher(claims, item.publisher) for item in items],
-                [item.vector for item in items],
+                stack_vectors([item.vector for item in items], self._manifest.dimensions),
                 [item.source for item in items],
                 [item.metadata for item in items],
             )
