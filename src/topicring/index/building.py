@@ -62,7 +62,7 @@ from topicring.storage.files import FileStore
 
 # A segment with a larger cold part is written to a file as it is built, if there is a store.
 MAX_RESIDENT_BYTES = 8 << 20
-_CHUNK_BYTES = 2 << 20  # Of payloads that a merge holds at a time.
+_CHUNK_BYTES = 6 << 20  # Of payloads that a merge holds at a time, before compression.
 
 
 class _RowData(NamedTuple):

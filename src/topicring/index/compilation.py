@@ -20,11 +20,12 @@ from topicring.index.filtered_search import extract_values, match_hits
 from topicring.index.hits import encode_hits
 from topicring.index.merge_policy import MergePlan
 from topicring.index.row_selection import encode_source_stub
+from topicring.index.sealing import seal_batch
 from topicring.index.search.searcher import HIT_DTYPE, warm_up_search
 from topicring.index.search.wide_encoding import warm_up_clustering
 from topicring.index.segment import Segment, list_columns
 from topicring.index.table import DescriptorTable
-from topicring.model.batch import DescriptorBatch, build_batch
+from topicring.model.batch import DescriptorBatch, build_batch, compute_payload_digests
 from topicring.model.descriptor import encode_metadata, encode_payload
 from topicring.model.filters import compile_filter
 from topicring.model.manifest import Manifest
@@ -57,6 +58,8 @@ def _build_example(
     payload = encode_payload("publisher", "source", metadata)
     offsets = np.array([0, len(payload)], np.uint32).tobytes()
     batch = DescriptorBatch(1, bytes([key_byte]) * KEY_BYTES, bytes(4), offsets, payload)
+    if dictionary is not None:
+        compute_payload_digests(seal_batch(batch, dictionary))
     return build_segment([batch], (0.0, 1.0), None, None, dictionary)
 
 

@@ -160,37 +160,39 @@ def merge_rows(
     `rows[bounds[i] : bounds[i + 1]]` are ascending rows of `segments[i]`. The merge ends when it
     has reached one of `limits`: a row count, and a size of `fixed_bytes` plus the payload a row.
     """
-    segments = segment_list.items
-    cursors, first_words = bounds[:-1].copy(), np.empty(len(segments), np.uint64)
-    active = [index for index in range(len(segments)) if bounds[index] < bounds[index + 1]]
-    for index in active:
-        first_words[index] = swap_bytes(segments[index].keys[rows[cursors[index]], 0])
+    segments, lengths = segment_list.items, np.empty(len(rows), np.uint16)
+    # Until a row has its position, that holds the first word of its key. The main loop then needs
+    # no segment, whose reference counts would cost more than the merge.
+    words = positions.view(np.uint64)
+    for index, columns in enumerate(segments):
+        keys, payload_lengths = columns.keys, columns.payload_lengths
+        for cursor in range(bounds[index], bounds[index + 1]):
+            words[cursor] = swap_bytes(keys[rows[cursor], 0])
+            lengths[cursor] = payload_lengths[rows[cursor]]
+    cursors, active = bounds[:-1].copy(), np.flatnonzero(bounds[:-1] < bounds[1:])
+    head_words, active_count = words[cursors[active]], len(active)
     row_count = byte_count = 0
-    while active and row_count < limits[0] and byte_count < limits[1]:
-        best, runner_up_word = 0, np.uint64(0xFFFFFFFFFFFFFFFF)
-        for slot in range(1, len(active)):
-            index, other = active[slot], active[best]
-            is_lower = first_words[index] < first_words[other]
-            if first_words[index] == first_words[other]:
+    while active_count and row_count < limits[0] and byte_count < limits[1]:
+        best, best_word, tie_count = 0, head_words[0], 0
+        for slot in range(1, active_count):
+            tie_count += head_words[slot] == best_word
+            best = slot if head_words[slot] < best_word else best
+            best_word = min(best_word, head_words[slot])
+        for slot in range(best + 1, active_count if tie_count else 0):
+            if head_words[slot] == best_word:
+                index, other = active[slot], active[best]
                 keys, other_keys = segments[index].keys, segments[other].keys
-                is_lower = (
-                    compare_keys(keys, rows[cursors[index]], other_keys, rows[cursors[other]]) < 0
-                )
-            runner_up_word = min(runner_up_word, max(first_words[index], first_words[other]))
-            best = slot if is_lower else best
+                if compare_keys(keys, rows[cursors[index]], other_keys, rows[cursors[other]]) < 0:
+                    best = slot
         index = active[best]
-        keys, lengths = segments[index].keys, segments[index].payload_lengths
-        while True:  # Take this segment's rows while their first word decides the order.
-            positions[cursors[index]] = row_count
-            row_count += 1
-            byte_count += fixed_bytes + lengths[rows[cursors[index]]]
-            cursors[index] += 1
-            if cursors[index] == bounds[index + 1]:
-                active.pop(best)
-                break
-            first_words[index] = word = swap_bytes(keys[rows[cursors[index]], 0])
-            if word >= runner_up_word or row_count >= limits[0] or byte_count >= limits[1]:
-                break
+        positions[cursors[index]] = row_count
+        row_count, byte_count = row_count + 1, byte_count + fixed_bytes + lengths[cursors[index]]
+        cursors[index] += 1
+        if cursors[index] < bounds[index + 1]:
+            head_words[best] = words[cursors[index]]
+        else:
+            active_count -= 1
+            active[best], head_words[best] = active[active_count], head_words[active_count]
     return cursors
 
 

@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_64_digest
+from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 from topicring.curve.hilbert import encode_vector_data
 from topicring.curve.interval import CURVE_BYTES, KEY_BYTES
@@ -42,8 +42,7 @@ PAYLOAD_DIGEST_BYTES = 8
 # It ends a sealed payload, after the digest of the original one: see `index.sealing`.
 SEALED_SUFFIX = b"\0SL\0"
 
-_SEALED_DIGEST_STOP = -len(SEALED_SUFFIX)
-_SEALED_DIGEST_START = _SEALED_DIGEST_STOP - PAYLOAD_DIGEST_BYTES
+_SUFFIX_BYTES = np.frombuffer(SEALED_SUFFIX, np.uint8)
 _HEADER = struct.Struct("<HHI")
 _UINT32 = struct.Struct("<I")
 _SPAN = struct.Struct("<II")
@@ -232,13 +231,34 @@ def _gather_spans(
 def compute_payload_digests(rows: DescriptorBatch) -> bytes:
     """Return the little-endian XXH3-64 of each payload. A key already determines its vector."""
     payloads, spans = rows.payloads, itertools.pairwise(memoryview(rows.offset_data).cast("I"))
-    digests = [
-        payloads[stop + _SEALED_DIGEST_START : stop + _SEALED_DIGEST_STOP]
-        if payloads.endswith(SEALED_SUFFIX, start - _SEALED_DIGEST_START, stop)
-        else xxh3_64_digest(payloads[start:stop])[::-1]
-        for start, stop in spans
-    ]
-    return b"".join(digests)
+    if 0 not in payloads:  # No JSON has this byte of `SEALED_SUFFIX`.
+        return b"".join([xxh3_64_digest(payloads[start:stop])[::-1] for start, stop in spans])
+    digests, unsealed_rows = _read_sealed_digests(payloads, rows.offset_data)
+    for row in unsealed_rows.tolist():
+        start, stop = _SPAN.unpack_from(rows.offset_data, row * _UINT32.size)
+        digests[row] = xxh3_64_intdigest(payloads[start:stop])
+    return digests.tobytes()
+
+
+@bind_on_first_call
+@compile_kernel()
+def _read_sealed_digests(payloads: bytes, offset_data: bytes) -> tuple[NDArray[np.uint64], Indices]:
+    """Return the digest of each sealed payload, and the rows of the other ones."""
+    data, offsets = np.frombuffer(payloads, np.uint8), np.frombuffer(offset_data, np.uint32)
+    digests, is_unsealed = (
+        np.zeros(len(offsets) - 1, np.uint64),
+        np.ones(len(offsets) - 1, np.bool_),
+    )
+    for row in range(len(digests)):
+        suffix_start = np.int64(offsets[row + 1]) - len(_SUFFIX_BYTES)
+        start = suffix_start - PAYLOAD_DIGEST_BYTES
+        if start >= offsets[row]:
+            is_unsealed[row] = False
+            for index in range(len(_SUFFIX_BYTES)):
+                is_unsealed[row] |= data[suffix_start + index] != _SUFFIX_BYTES[index]
+            for index in range(PAYLOAD_DIGEST_BYTES):
+                digests[row] |= np.uint64(data[start + index]) << np.uint64(8 * index)
+    return digests, np.flatnonzero(is_unsealed)
 
 
 def build_batch(
