@@ -28,8 +28,13 @@ class MergePolicy(NamedTuple):
     # The overlays may always reach this fill, as far as `size_ratio` allows.
     overlay_fill: float = 0
 
+    @property
+    def is_bulk(self) -> bool:
+        return self.overlay_fill > 0
 
-# A row is copied once each time a small table grows fourfold.
+
+# Without queries, a row is copied once each time a small table grows eightfold.
+LOAD_POLICY = MergePolicy(size_ratio=7, overlay_ratio=1 / 4, deleted_ratio=1 / 2, overlay_fill=1.5)
 BULK_POLICY = MergePolicy(size_ratio=3, overlay_ratio=1 / 4, deleted_ratio=1 / 2, overlay_fill=1)
 # Beside queries, each further segment costs about as much as the merges that would avoid it.
 STEADY_POLICY = MergePolicy(size_ratio=1, overlay_ratio=1 / 8, deleted_ratio=1 / 8)

@@ -407,7 +407,7 @@ class DescriptorTable:
         """Return the merge that is due, or None; always None until the last one is finished."""
         if self._compaction is not None:
             return None
-        if policy is not BULK_POLICY and self._buffer.row_count > MAX_SEARCHED_ROWS:
+        if not policy.is_bulk and self._buffer.row_count > MAX_SEARCHED_ROWS:
             self._flush_buffer()
         if not all(segment.live_count for segment in self._segments):
             self._set_segments(self._segments)

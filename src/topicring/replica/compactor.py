@@ -7,7 +7,13 @@ from collections.abc import Awaitable, Callable
 
 from topicring.index.compaction import Compaction
 from topicring.index.field_index import ensure_index, lacks_index
-from topicring.index.merge_policy import BULK_POLICY, IDLE_POLICY, STEADY_POLICY, MergePolicy
+from topicring.index.merge_policy import (
+    BULK_POLICY,
+    IDLE_POLICY,
+    LOAD_POLICY,
+    STEADY_POLICY,
+    MergePolicy,
+)
 from topicring.index.segment import Segment
 from topicring.index.table import DescriptorTable
 from topicring.protocol.commands import DecodedCommand, HistoryCommand, Write
@@ -115,16 +121,15 @@ class Compactor:
             self.check_table()
 
     def _choose_policy(self) -> MergePolicy:
-        if self._runtime.get_time() < self._bulk_end_time:
-            return BULK_POLICY
         row_count = max(self._written_count, self._previous_written_count)
+        if row_count > MAX_STEADY_ROWS or self._runtime.get_time() < self._bulk_end_time:
+            return BULK_POLICY if self._is_serving_queries() else LOAD_POLICY
         if row_count <= MAX_IDLE_ROWS:
             return IDLE_POLICY
-        is_steady = row_count <= MAX_STEADY_ROWS and self._is_serving_queries()
-        return STEADY_POLICY if is_steady else BULK_POLICY
+        return STEADY_POLICY if self._is_serving_queries() else BULK_POLICY
 
     def _is_filter_recent(self) -> bool:
-        memory = BULK_FILTER_MEMORY if self._choose_policy() is BULK_POLICY else FILTER_MEMORY
+        memory = BULK_FILTER_MEMORY if self._choose_policy().is_bulk else FILTER_MEMORY
         return self._runtime.get_time() < self._filter_time + memory
 
     def _find_unindexed_segment(self, table: DescriptorTable) -> Segment | None:
