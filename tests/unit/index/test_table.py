@@ -32,7 +32,7 @@ from topicring.index.capture import EXPORT_BATCH_BYTES
 from topicring.index.compilation import warm_up_kernels
 from topicring.index.compression import Dictionary
 from topicring.index.memory import allocate_memory
-from topicring.index.merge_policy import BULK_POLICY, IDLE_POLICY, STEADY_POLICY
+from topicring.index.merge_policy import BULK_POLICY, IDLE_POLICY, LOAD_POLICY, STEADY_POLICY
 from topicring.index.sealing import seal_batch
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import DescriptorBatch, compute_payload_digests
@@ -45,7 +45,7 @@ from topicring.model.query import Query
 MANIFEST = Manifest(exchange_id="test", dimensions=3)
 WIDE_MANIFEST = Manifest(exchange_id="test", dimensions=130)
 PUBLISHERS = ["al", "alice", "bob"]
-POLICIES = [BULK_POLICY, STEADY_POLICY, IDLE_POLICY]
+POLICIES = [LOAD_POLICY, BULK_POLICY, STEADY_POLICY, IDLE_POLICY]
 DICTIONARIES = [Dictionary(text * 20, 1.0) for text in (b'{"title":"tttt', b"publisher")]
 SOURCES = ["a", "ab", 'quote",\\', "ü" * 300, *(f"https://data.example/{n}" for n in range(30))]
 
