@@ -54,7 +54,7 @@ async def start_peer(sample):
     is_rebooted = not (sample / "watermark").exists()
     verifier = credentials.create_token_verifier()
     arguments = SystemRuntime(), network, disk, credentials.manifest, local, ()
-    peer = Peer(*arguments, verifier.verify_token, timing, trusts_disk=is_rebooted)
+    peer = Peer(*arguments, verifier, timing, trusts_disk=is_rebooted)
     RevocationEnforcer(verifier, peer.endpoint, peer.gossip)
     await peer.start()
     try:

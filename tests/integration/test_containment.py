@@ -1,19 +1,36 @@
 """What a faulty peer or a careless institution cannot do, on real processes."""
 
 import asyncio
+import contextlib
 import random
+import subprocess
+import sys
 import time
 from pathlib import Path
 
 import pytest
+from click.testing import CliRunner
 
-from tests.support.cluster_commands import SOURCE, VECTOR, fetch_status
+from tests.support.cluster_commands import (
+    SOURCE,
+    VECTOR,
+    fetch_status,
+    fetch_unready_reason,
+    is_ready,
+)
 from tests.support.institutions import create_institution
+from tests.support.trust_commands import run_command
 from tests.support.waiting import wait_until
 from topicring import Client, LocalCluster
+from topicring.cli.main import main
 from topicring.cli.peer_connection import open_endpoint
 from topicring.model.batch import build_row
-from topicring.model.errors import ForbiddenError, UnauthenticatedError, UnavailableError
+from topicring.model.errors import (
+    ForbiddenError,
+    QuotaExceededError,
+    UnauthenticatedError,
+    UnavailableError,
+)
 from topicring.model.request_id import add_request_scope, generate_request_id
 from topicring.protocol.replica_messages import (
     AUTHORIZED_WRITE,
@@ -77,3 +94,101 @@ def test_leader_refuses_writes_that_their_token_does_not_permit(tmp_path):
         paths = [path for peer in cluster.peers for path in Path(peer.data_dir).rglob("*")]
         stored = b"".join(path.read_bytes() for path in paths + log_paths if path.is_file())
         assert not any(each[-40:].encode() in stored for each in (owner_token, token))
+
+
+def admit_institution(cluster, directory, *options):
+    """Admit the institution with the name of `directory`. Return the administrator's output."""
+    request, answer = directory.with_suffix(".csr"), directory.with_suffix(".json")
+    name = f"--name={directory.name}"
+    outputs = []
+    for exchange_directory, *arguments in (
+        (directory, "request-admission", name, "--output", request),
+        (cluster.exchange_dir, "admit-institution", request, name, "--output", answer, *options),
+        (directory, "accept-admission", answer),
+    ):
+        arguments = [*map(str, arguments), f"--exchange-dir={exchange_directory}"]
+        result = CliRunner().invoke(main, arguments, catch_exceptions=False)
+        assert result.exit_code == 0, result.output
+        outputs.append(result.output)
+    return outputs[1]
+
+
+def try_registration(peer, token, source):
+    """Return the id, or None if the institution is at its limit."""
+    with Client(peer.url, token) as client:
+        try:
+            return client.register(VECTOR, f"{SOURCE}/{source}")
+        except QuotaExceededError as error:
+            assert "institution ice-lab" in str(error)
+            return None
+
+
+def test_descriptor_limit_covers_all_publishers_and_earlier_tokens(tmp_path):
+    with LocalCluster(peers=3) as cluster:
+        directory, peers = tmp_path / "ice-lab", cluster.peers
+        assert "any number of descriptors" in admit_institution(cluster, directory)
+        tokens = [Authority.load(directory).issue_token(name) for name in ("ice-lab", "a@ice-lab")]
+        for token in tokens:
+            with Client(cluster.urls, token) as client:
+                client.register_many([VECTOR] * 1000, [f"{SOURCE}/{i}" for i in range(1000)])
+
+        assert "renew --via" in admit_institution(cluster, directory, "--max-descriptors=2000")
+        run_command(cluster.exchange_dir, peers[0], "renew")
+        assert try_registration(peers[0], tokens[0], "new") is None
+        for peer in peers:  # These writes replace a row, until the peer has the limit.
+            wait_until(lambda: try_registration(peer, tokens[1], 0) is None)  # noqa: B023
+        assert try_registration(peers[0], cluster.token, "of-another-publisher")
+
+        with Client(cluster.urls, tokens[0]) as client:
+            client.delete_source(f"{SOURCE}/0")
+        wait_until(lambda: try_registration(peers[1], tokens[1], "new"))
+
+        for finish_options in ((), ("--finish", "--force")):
+            run_command(cluster.exchange_dir, peers[0], "replace-root", *finish_options)
+            run_command(directory, peers[0], "renew")
+        cluster.stop_peer(peers[0].name)
+        cluster.start_peer(peers[0].name)
+        assert try_registration(peers[0], tokens[0], "after-restart") is None
+
+        assert "at most 2,000 descriptors" in admit_institution(cluster, directory, "--max-peers=1")
+        admit_institution(cluster, directory, "--max-descriptors=0")
+        assert try_registration(peers[1], Authority.load(directory).issue_token("b@ice-lab"), 0)
+        wait_until(lambda: try_registration(peers[2], tokens[0], "unlimited"))
+
+
+@contextlib.contextmanager
+def run_peer(peer, *extra_arguments, program=("-m", "topicring")):
+    """Run the stopped `peer` with a modified command. Later options override earlier ones."""
+    arguments = [*peer.command[peer.command.index("serve") :], *extra_arguments]
+    with Path(peer.log_file).open("ab") as log_file:
+        process = subprocess.Popen([sys.executable, *program, *arguments], stderr=log_file)
+    try:
+        yield process
+    finally:
+        process.kill()
+        process.wait()
+
+
+def test_peer_past_the_limit_of_its_institution_waits_until_another_leaves(tmp_path):
+    with LocalCluster(peers=5) as cluster, contextlib.ExitStack() as stack:
+        directory, peers = tmp_path / "ice-lab", cluster.peers[3:]
+        admit_institution(cluster, directory, "--max-peers=1")
+        for peer in peers:  # Only for their addresses.
+            cluster.stop_peer(peer.name)
+        for index, peer in enumerate(peers):
+            path = tmp_path / f"{index}.credentials.json"
+            options = f"--exchange-dir={directory}", f"--name=p{index}", f"--output={path}"
+            result = CliRunner().invoke(main, ["issue-peer", *options], catch_exceptions=False)
+            assert ("only 1 hold a range" in result.output) == bool(index)
+            options = f"--credentials={path}", f"--data-dir={tmp_path / peer.name}"
+            stack.enter_context(run_peer(peer, *options, f"--join={cluster.peers[0].address}"))
+
+        [waiting] = wait_until(
+            lambda: [p for p in peers if "--max-peers" in fetch_unready_reason(p)]
+        )
+        [member] = [peer for peer in peers if peer != waiting]
+        wait_until(lambda: is_ready(member))
+        assert not is_ready(waiting)
+        leave = CliRunner().invoke(main, ["leave", f"--data-dir={tmp_path / member.name}"])
+        assert leave.exit_code == 0, leave.output
+        wait_until(lambda: is_ready(waiting))

@@ -90,7 +90,7 @@ async def test_retry_of_an_applied_write_is_answered_after_its_token_is_revoked(
     for _ in range(2):
         reply = await entry.send_write(deletion, "other")
         assert isinstance(reply, WriteReply) and list(reply.outcomes) == [RowOutcome.FORBIDDEN]
-        controller.exchange.revoked_tokens.add("other")
+        controller.exchange.verifier.revoked_tokens.add("other")
     new_deletion = replace(deletion, request_id=entry.generate_id("other"))
     assert isinstance(await entry.send_write(new_deletion, "other"), UnauthenticatedError)
 

@@ -16,10 +16,10 @@ def list_nodes(controller):
     return [node for group in controller.get_group_ids() for node in controller.get_voters(group)]
 
 
-async def register_rows(controller, node, count):
+async def register_rows(controller, node, count, publisher="lab"):
     client = controller.client
     vector = client.history.get_vector(controller.get_key(node.peer.get_status().interval))
-    request = client.create_registration("lab", [vector] * count, list(map(str, range(count))))
+    request = client.create_registration(publisher, [vector] * count, list(map(str, range(count))))
     await controller.send_write(request, node)
 
 
@@ -190,3 +190,19 @@ async def test_charge_without_a_receipt_uses_the_same_account(controller):
         await caller.process.run(send_charge())
     with pytest.raises(OverloadedError, match="write rate of 10"):
         await caller.peer.coordinator.charge_rows(charge, 5)
+
+
+@define_script_test(5, 5)
+async def test_institution_limit_holds_within_5_seconds_through_every_coordinator(controller):
+    nodes = list_nodes(controller)
+    # These overlap, so the count that the fourth causes misses the first three.
+    for _ in range(4):
+        await nodes[0].peer.coordinator.charge_rows(Charge("@lab", 300, 1000, 0), 5)
+        await asyncio.sleep(0.1)
+    for index, publisher in enumerate(("lab", "a@lab", "b@lab", "c@lab", "a@other-lab")):
+        await register_rows(controller, nodes[-index], 300, publisher)
+    await asyncio.sleep(5)
+    for node in nodes:
+        charges = [Charge("lab", 1, 10_000, 0), Charge("@lab", 1, 1000, 0)]
+        with pytest.raises(QuotaExceededError, match="institution lab has 1,200 descriptors"):
+            await node.peer.coordinator.charge_accounts(charges, 5)

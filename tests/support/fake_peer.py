@@ -171,6 +171,10 @@ class FakeCoordinator:
         names = None if since is None else sorted(set(self.deleting_publishers[since[1] :]))
         return DeletionCheck({1: len(self.deleting_publishers)}, names, missing)
 
+    async def charge_accounts(self, charges, timeout):
+        [charge] = charges
+        return await self.charge_rows(charge, timeout)
+
     async def charge_rows(self, charge, timeout):
         self.charges.append(charge)
         if self.charge_error is not None:

@@ -5,7 +5,7 @@ import msgspec
 from topicring.trust.admission import accept_admission, admit_institution, request_admission
 
 
-def create_institution(authority, directory, name):
+def create_institution(authority, directory, name, **limits):
     request, _ = request_admission(directory, name)
-    admission, _ = admit_institution(authority, name, request.encode())
+    admission, _ = admit_institution(authority, name, request.encode(), **limits)
     return accept_admission(directory, msgspec.json.encode(admission))

@@ -16,6 +16,7 @@ from topicring.cli.operator_options import (
 from topicring.cluster.manifest import build_manifest, describe_fit, describe_width
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.files import path_exists
+from topicring.trust import certificates
 from topicring.trust.authority import (
     PEER_LIFETIME_DAYS,
     SECONDS_PER_DAY,
@@ -111,6 +112,14 @@ def issue_peer(
         f"Wrote {output} for peer {credentials.name}, valid until "
         f"{_format_date(credentials.expires_at)}. It holds a private key."
     )
+    if max_peers := certificates.read_limits(authority.issuer.certificate).max_peers:
+        names = {issuance.name for issuance in authority.read_issuances() if issuance.is_peer}
+        if (count := len(names - authority.read_revocations().peer_names)) > max_peers:
+            click.echo(
+                f"Institution {authority.institution} has issued {count:,} peers, but its limit "
+                f"lets only {max_peers:,} hold a range. The others wait to join.",
+                err=True,
+            )
 
 
 def _resolve_institution(authority: Authority, name: str, given: str | None, output: Path) -> str:

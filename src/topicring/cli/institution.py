@@ -10,6 +10,8 @@ from topicring.trust import admission, certificates
 from topicring.trust.authority import Authority
 from topicring.trust.names import is_own_publisher
 
+_LIMIT = click.IntRange(0, 10**12)
+
 
 @click.command("request-admission")
 @add_exchange_directory_option
@@ -37,19 +39,45 @@ def request_admission(exchange_directory: Path, name: str, output: Path | None) 
 @click.option("--name", required=True, help="The name that the request must have.")
 @click.option("--output", type=OUTPUT_FILE, help="[default: NAME.admission.json]")
 @click.option("--new-key", is_flag=True, help="Admit a known institution that has lost its key.")
+@click.option(
+    "--max-descriptors",
+    type=_LIMIT,
+    help="The most descriptors that its publishers may have together; 0 for no limit.",
+)
+@click.option(
+    "--max-peers",
+    type=_LIMIT,
+    help="The most of its peers that may hold a range; 0 for no limit.",
+)
 def admit_institution(
-    request_path: Path, exchange_directory: Path, name: str, output: Path | None, new_key: bool
+    request_path: Path,
+    exchange_directory: Path,
+    name: str,
+    output: Path | None,
+    new_key: bool,
+    max_descriptors: int | None,
+    max_peers: int | None,
 ) -> None:
     """Let an institution issue its own peers and tokens, under its own name.
 
+    To change its limits, admit the same request again. A limit that is not given stays as it was,
+    and a new institution has none.
+
     \b
     Example:
-      topicring admit-institution polar-lab.csr --exchange-dir exchange --name polar-lab
+      topicring admit-institution polar-lab.csr --exchange-dir exchange --name polar-lab \\
+        --max-descriptors 5000000 --max-peers 4
     """
     authority = Authority.load(exchange_directory)
     needs_reissue = not certificates.allows_intermediates(authority.issuer.certificate)
+    previous_limits = authority.read_institution_limits().get(name)
     answer, fingerprint = admission.admit_institution(
-        authority, name, request_path.read_bytes(), allows_new_key=new_key
+        authority,
+        name,
+        request_path.read_bytes(),
+        allows_new_key=new_key,
+        max_descriptors=max_descriptors,
+        max_peers=max_peers,
     )
     output = output or Path(f"{name}.admission.json")
     output.write_bytes(msgspec.json.format(msgspec.json.encode(answer)))
@@ -57,6 +85,12 @@ def admit_institution(
         f"Send {output} to {name}, once it has confirmed its fingerprint, {fingerprint}.\n"
         f"The exchange's fingerprint is {_compute_exchange_fingerprint(authority)}."
     )
+    limits = certificates.read_limits(certificates.decode_chain(answer.certificate)[0])
+    click.echo(_describe_limits(limits))
+    if previous_limits not in (None, limits):
+        click.echo(
+            "Run `topicring renew --via ADDRESS` to apply them now, also to its earlier tokens."
+        )
     publishers = {issuance.name for issuance in authority.read_issuances() if issuance.token_id}
     if covered := sorted(
         publisher for publisher in publishers if is_own_publisher(publisher, name)
@@ -83,8 +117,17 @@ def accept_admission(admission_path: Path, exchange_directory: Path) -> None:
     click.echo(
         f"{authority.institution} is admitted to exchange {authority.manifest.exchange_id}, whose "
         f"fingerprint is {_compute_exchange_fingerprint(authority)}.\n"
+        f"{_describe_limits(certificates.read_limits(authority.issuer.certificate))}\n"
         "`issue-peer`, `issue-token`, `renew` and `revoke` now work with this directory."
     )
+
+
+def _describe_limits(limits: certificates.InstitutionLimits) -> str:
+    descriptors, peers = (
+        f"at most {limit:,}" if limit else "any number of"
+        for limit in (limits.max_descriptors, limits.max_peers)
+    )
+    return f"Its limits: {descriptors} descriptors, and {peers} peers."
 
 
 def _compute_exchange_fingerprint(authority: Authority) -> str:

@@ -42,7 +42,8 @@ def renew_certificates(
     """Renew the certificates of the running peers that this directory issued.
 
     A certificate is due in the last third of its lifetime. The peer keeps its key, and needs no
-    restart. Run the command daily, as deploy/topicring-renew.timer does.
+    restart. The ring also gets the institutions' limits. Run the command daily, as
+    deploy/topicring-renew.timer does.
 
     \b
     Example:

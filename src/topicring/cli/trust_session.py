@@ -222,6 +222,7 @@ class TrustSession:
 
     async def renew_peers(self, is_forced: bool) -> RenewalReport:
         revocations, renewer = await self.exchange_revocations(), self._renewer
+        await self._offer_institutions(renewer.list_limit_offers())
         is_replacing_root = len(self._authority.roots.current.roots) > 1
         if is_replacing_root and self._authority.institution:
             await self._exchange_institutions()  # Its peers need its new certificate.
@@ -271,11 +272,17 @@ class TrustSession:
         """Move institutions to the new root. Return those that are not moved."""
         endpoint, peer = self._endpoint, self.peer
         held_pems = await endpoint.call(peer, OFFER_INSTITUTIONS, [], _CALL_TIMEOUT)
-        offers = self._renewer.list_institution_offers(held_pems)
-        for start in range(0, len(offers), _CERTIFICATES_PER_CALL):
-            part = offers[start : start + _CERTIFICATES_PER_CALL]
-            held_pems = await endpoint.call(peer, OFFER_INSTITUTIONS, part, _CALL_TIMEOUT)
+        if offers := self._renewer.list_institution_offers(held_pems):
+            held_pems = await self._offer_institutions(offers)
         return sorted(self._renewer.list_outdated_institutions(held_pems))
+
+    async def _offer_institutions(self, pems: list[bytes]) -> list[bytes]:
+        """Return the certificates that the peer then holds, or none if `pems` is empty."""
+        held_pems = []
+        for start in range(0, len(pems), _CERTIFICATES_PER_CALL):
+            part = pems[start : start + _CERTIFICATES_PER_CALL]
+            held_pems = await self._send_offer(self.peer, OFFER_INSTITUTIONS, part)
+        return held_pems
 
     async def _renew_peer(self, peer: PeerInfo, state: TrustState, is_forced: bool) -> bool:
         name = peer.credential_name

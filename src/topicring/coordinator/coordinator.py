@@ -61,7 +61,8 @@ class Coordinator:
         )
         self._context.get_clock_error = get_clock_error
         self.check_deletions = functools.partial(check_deletions, self._context)
-        self.charge_rows = QuotaEnforcer(self._context).charge_rows
+        quotas = QuotaEnforcer(self._context)
+        self.charge_rows, self.charge_accounts = quotas.charge_rows, quotas.charge_accounts
         self.admission = self._context.admission
         self.retry_budget = self._context.retry_budget
         self.clock_sources = self._context.clock_sources

@@ -3,6 +3,8 @@
 One leader, chosen by rendezvous hashing, keeps a publisher's account in memory. It adds up the
 registered rows, and counts the real descriptors only when that sum reaches the quota. While it is
 unreachable, the next leader in that order or the entry peer keeps one. See journal/quotas.md.
+
+An institution's limit is the quota of one more account, which counts all of its publishers.
 """
 
 import asyncio
@@ -10,7 +12,7 @@ import contextlib
 import functools
 import heapq
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -28,6 +30,7 @@ from topicring.model.errors import (
 )
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.protocol.method import Method, Sender
+from topicring.trust.names import is_own_publisher
 
 BURST_SECONDS = 10
 CHARGE_TIMEOUT = 2.0
@@ -43,10 +46,15 @@ UNCOUNTED_FRACTION = 0.1
 # Bounds the calls that a publisher at its quota causes.
 COUNTED_RANGES_PER_SECOND = 50
 QUOTA_OWNER_CHECK_INTERVAL = 5.0
+# A count misses the admitted rows that are still in flight, so one at the quota is repeated.
+RECOUNT_DELAY = 3.0
+# For an institution, only this long after an accepted charge does a small write not wait.
+INSTITUTION_UNCHECKED_DURATION = 1.0
+INSTITUTION_PREFIX = "@"  # Of the name of its account. No publisher starts with it.
 
 
 class Charge(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
-    publisher: str
+    publisher: str  # Or INSTITUTION_PREFIX and an institution.
     row_count: int
     quota: int  # 0 means no limit, as in `write_rate`.
     write_rate: int
@@ -81,6 +89,7 @@ class _Account:
     quota_owner_term: tuple[GroupId, int] | None = None  # Of the first quota owner.
     counted_at: float = -math.inf
     count_started_at: float = -math.inf  # Of the last count, even if it failed.
+    recount_time: float = math.inf
     uncounted_row_count: int = 0  # Admitted while the count was overdue.
     counting: asyncio.Task[None] | None = None
 
@@ -89,13 +98,32 @@ class QuotaEnforcer:
     def __init__(self, context: CoordinatorContext) -> None:
         self._context = context
         self._accounts: dict[str, _Account] = {}
-        self._refused_publishers: set[str] = set()  # Their last charge from here was refused.
+        self._unchecked_deadlines: dict[str, float] = {}  # By account, after a charge from here.
         self._quota_owner_check: asyncio.Task[None] | None = None
         self._quota_owner_indices: dict[str, list[int]] = {}  # Into the routes, by publisher.
         self._quota_owner_revision = -1, -1  # Of the range map, for `_quota_owner_indices`.
         context.endpoint.register(CHARGE_ROWS, self._handle_older_charge)
         context.endpoint.register(CHARGE_REFUNDABLE_ROWS, self._apply_charge)
         context.endpoint.register(REFUND_ROWS, self._apply_refund)
+
+    async def charge_accounts(
+        self, charges: Sequence[Charge], timeout: float
+    ) -> Callable[[int], None]:
+        """Like `charge_rows`, for the same rows in each account. A refusal refunds the others."""
+        get_time, refunds = self._context.runtime.get_time, list[Callable[[int], None]]()
+
+        def refund_rows(row_count: int) -> None:
+            for refund in refunds:
+                refund(row_count)
+
+        deadline = get_time() + timeout
+        for charge in charges:
+            try:
+                refunds.append(await self.charge_rows(charge, deadline - get_time()))
+            except TopicringError:
+                refund_rows(charge.row_count)
+                raise
+        return refund_rows
 
     async def charge_rows(self, charge: Charge, timeout: float) -> Callable[[int], None]:
         """Raise if the rows must not be written, or if `timeout` passes before that is known.
@@ -109,7 +137,9 @@ class QuotaEnforcer:
                 f"most {burst:,} descriptors, got {charge.row_count:,}; send smaller batches"
             )
         is_small = charge.row_count <= UNCHECKED_FRACTION * min(charge.quota or math.inf, burst)
-        if is_small and charge.publisher not in self._refused_publishers:
+        first_deadline = -math.inf if _get_institution(charge.publisher) else math.inf
+        deadline = self._unchecked_deadlines.get(charge.publisher, first_deadline)
+        if is_small and self._context.runtime.get_time() < deadline:
             charge.is_admitted = True
             task = self._context.tasks.spawn(self._submit_charge(charge))
             return functools.partial(self._refund_rows, charge, task)
@@ -142,9 +172,12 @@ class QuotaEnforcer:
             if not (receipt := await self._send_charge(charge)):
                 receipt = self._context.endpoint.local, await self._apply_charge(charge)
         except (OverloadedError, QuotaExceededError) as refusal:
-            self._refused_publishers.add(charge.publisher)
+            self._unchecked_deadlines[charge.publisher] = -math.inf
             return refusal
-        self._refused_publishers.discard(charge.publisher)
+        duration = (
+            INSTITUTION_UNCHECKED_DURATION if _get_institution(charge.publisher) else math.inf
+        )
+        self._unchecked_deadlines[charge.publisher] = self._context.runtime.get_time() + duration
         return receipt
 
     async def _send_charge(self, charge: Charge) -> _Receipt | None:
@@ -241,12 +274,14 @@ class QuotaEnforcer:
         context, publisher = self._context, charge.publisher
         is_full = account.descriptor_count + charge.row_count > charge.quota
         is_overdue, now = self._is_count_overdue(account, publisher), context.runtime.get_time()
-        if not (is_full or is_overdue):
+        may_be_full = is_full or now >= account.recount_time
+        if not (may_be_full or is_overdue):
             return True
         min_age = len(context.range_map.routes) / COUNTED_RANGES_PER_SECOND
-        due_time = account.count_started_at + (min_age if is_full else 2 * COUNT_TIMEOUT)
+        due_time = account.count_started_at + (min_age if may_be_full else 2 * COUNT_TIMEOUT)
         if account.counting is None and now >= due_time:
             account.count_started_at, account.replaced_count = now, account.descriptor_count
+            account.recount_time = now + RECOUNT_DELAY if is_full else math.inf
             account.counting = context.tasks.spawn(self._count_account(account, publisher, now))
         # Below the quota, a count that waits for a lost range delays charges only at its start.
         start_time = now if is_full else account.count_started_at
@@ -269,33 +304,49 @@ class QuotaEnforcer:
 
     async def _count_account(self, account: _Account, publisher: str, start_time: float) -> None:
         with contextlib.suppress(TopicringError):
-            counts = await count_descriptors(self._context, publisher, COUNT_TIMEOUT)
-            account.descriptor_count += counts[publisher] - account.replaced_count
-            account.last_count, account.refundable_since = counts[publisher], start_time
+            count = await self._count_descriptors(publisher)
+            account.descriptor_count += count - account.replaced_count
+            account.last_count, account.refundable_since = count, start_time
             # `_check_quota_owner` may have reset `count_started_at`. The count then stays overdue.
             account.counted_at, account.uncounted_row_count = account.count_started_at, 0
         account.counting = None
+
+    async def _count_descriptors(self, publisher: str) -> int:
+        if not (institution := _get_institution(publisher)):
+            return (await count_descriptors(self._context, publisher, COUNT_TIMEOUT))[publisher]
+        counts = await count_descriptors(self._context, None, COUNT_TIMEOUT)
+        return sum(count for name, count in counts.items() if is_own_publisher(name, institution))
+
+
+def _get_institution(account_name: str) -> str:
+    """Return "" for the account of a publisher."""
+    return account_name[1:] if account_name.startswith(INSTITUTION_PREFIX) else ""
 
 
 def _find_refusal(
     account: _Account, charge: Charge, now: float, is_count_overdue: bool
 ) -> OverloadedError | QuotaExceededError | None:
+    if institution := _get_institution(charge.publisher):
+        subject, limit = f"institution {institution}", "its limit"
+        remedy = "the administrator for a larger --max-descriptors"
+    else:
+        subject, limit = f"publisher {charge.publisher}", "its token's quota"
+        remedy = "the issuer for a token with a larger --quota"
     if charge.quota and account.descriptor_count + charge.row_count > charge.quota:
         is_counted = not is_count_overdue and account.counted_at == account.count_started_at
         if not is_counted and account.last_count + charge.row_count <= charge.quota:
             return OverloadedError(
-                f"publisher {charge.publisher} may have reached its token's quota of "
-                f"{charge.quota:,}, and its descriptors cannot be counted now; retry later"
+                f"{subject} may have reached {limit} of {charge.quota:,}, and its descriptors "
+                "cannot be counted now; retry later"
             )
         return QuotaExceededError(
-            f"publisher {charge.publisher} has {account.descriptor_count:,} descriptors, and "
-            f"{charge.row_count:,} more would exceed its token's quota of {charge.quota:,}; delete "
-            "some, or ask the issuer for a token with a larger --quota"
+            f"{subject} has {account.descriptor_count:,} descriptors, and {charge.row_count:,} "
+            f"more would exceed {limit} of {charge.quota:,}; delete some, or ask {remedy}"
         )
     allowance = max(UNCOUNTED_FRACTION * charge.quota, MAX_BATCH_SIZE)
     if is_count_overdue and account.uncounted_row_count + charge.row_count > allowance:
         return OverloadedError(
-            f"the descriptors of publisher {charge.publisher} cannot be counted for its quota, "
+            f"the descriptors of {subject} cannot be counted for its quota, "
             f"because a range does not answer, and it has added {account.uncounted_row_count:,} "
             "meanwhile; retry later"
         )

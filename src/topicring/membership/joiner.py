@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 from topicring.balancing.balancer import choose_group
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.leadership.reconfigurator import ADDRESS_CHECK_TIMEOUT
-from topicring.model.errors import InvalidRequestError, TopicringError
+from topicring.model.errors import InvalidRequestError, QuotaExceededError, TopicringError
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord, generate_id
 from topicring.protocol.membership_messages import JOIN_GROUP, JoinReply, JoinRequest
 from topicring.protocol.method import CallError
@@ -50,7 +50,7 @@ class Joiner:
         self.next_group_id: GroupId | None = None  # Tried once, before `choose_group`.
         self.contacts: Sequence[Member] = ()  # Of that group, if its record may be outdated.
         self.is_address_verified = False
-        self.refusal: str | None = None  # Why the last group did not admit this peer's address.
+        self.refusal: str | None = None  # Why the last group did not admit this peer.
         self.capacity_warning = ActiveWarning(logger)
         # The map may still list a group that has dissolved, is full or does not answer.
         self._avoided_ids: deque[GroupId] = deque(maxlen=MAX_AVOIDED_GROUPS)
@@ -102,6 +102,11 @@ class Joiner:
             logger.warning("could not join group %x: %s", record.group_id, error)
             self.refusal = str(error)
             self._record_address_failure(error, context.runtime.get_time() - started_at)
+            return None
+        except QuotaExceededError as error:
+            if self.refusal != str(error):
+                logger.warning("waiting to join: %s", error)
+            self.refusal = str(error)
             return None
         except TopicringError as error:
             logger.info("could not join group %x: %s", record.group_id, error)

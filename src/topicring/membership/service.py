@@ -4,6 +4,7 @@ import itertools
 
 from topicring.fencing.fence import Fence
 from topicring.fencing.fence_check import GET_CHECKED_FENCES
+from topicring.gossip.gossip import Gossip
 from topicring.health.member_health import measure_cpu, probe_peer
 from topicring.health.member_status import CALL_TIMEOUT
 from topicring.membership.leadership.tasks import LeaderTasks
@@ -28,10 +29,15 @@ from topicring.replica.service import ReplicaService
 
 class MembershipService:
     def __init__(
-        self, context: ReplicaContext, membership: MembershipLifecycle, replicas: ReplicaService
+        self,
+        context: ReplicaContext,
+        gossip: Gossip,
+        membership: MembershipLifecycle,
+        replicas: ReplicaService,
     ) -> None:
         endpoint = context.endpoint
         self._endpoint = endpoint
+        self._gossip = gossip
         self._membership = membership
         self._replicas = replicas
         self._disk = context.disk
@@ -94,9 +100,12 @@ class MembershipService:
         return True
 
     async def _handle_join(
-        self, request: membership_messages.JoinRequest, _: Sender
+        self, request: membership_messages.JoinRequest, sender: Sender
     ) -> JoinReply | Redirect:
         group_id = request.group_id
+        if request.verify_address and "@" in sender.peer.name and self._get_leader(group_id):
+            # Only the new peer may have its institution's certificate, with the limit on peers.
+            await self._gossip.reconcile_with(sender.peer)
         leader, replica = self._get_leader(group_id), self._replicas.get_replica(group_id)
         if leader is None or replica is None:
             return self._replicas.redirect_to_leader(group_id)

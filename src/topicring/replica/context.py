@@ -1,5 +1,6 @@
 """The parts of a peer that outlive each of its replicas."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from topicring.model.manifest import Manifest
@@ -11,6 +12,7 @@ from topicring.replica.writes.authorization import WriteAuthorizer
 from topicring.runtime.environment import Runtime
 from topicring.storage.disk import Disk
 from topicring.transport.endpoint import Endpoint
+from topicring.trust.certificates import InstitutionLimits
 
 
 @dataclass(slots=True)
@@ -34,4 +36,5 @@ class ReplicaContext:
     counters: Counters
     read_policy: ReadPolicy
     authorizer: WriteAuthorizer
+    get_limits: Callable[[str], InstitutionLimits]  # Of an institution.
     trusts_disk: bool = False  # The operator states that the directory is never restored or cloned.

@@ -38,7 +38,7 @@ from topicring.storage.disk import Disk
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.hello import describe_revocation
 from topicring.transport.network import Network, Traffic
-from topicring.trust.tokens import Claims
+from topicring.trust.tokens import TokenVerifier
 
 
 class Peer:
@@ -50,7 +50,7 @@ class Peer:
         manifest: Manifest,
         local: PeerInfo,
         seeds: Sequence[str],
-        verify_token: Callable[[str, float], Claims],
+        verifier: TokenVerifier,
         timing: Timing | None = None,
         read_policy: ReadPolicy = DEFAULT_READ_POLICY,
         trusts_disk: bool = False,
@@ -73,7 +73,10 @@ class Peer:
             directory=self.gossip,
             counters=Counters(),
             read_policy=read_policy,
-            authorizer=WriteAuthorizer(verify_token, self.gossip.range_map, runtime.get_time),
+            authorizer=WriteAuthorizer(
+                verifier.verify_token, self.gossip.range_map, runtime.get_time
+            ),
+            get_limits=verifier.get_limits,
             trusts_disk=trusts_disk,
         )
         replicas = ReplicaService(self._context)
@@ -99,7 +102,7 @@ class Peer:
         HandoffService(self._context, replicas, self.membership.fences.covers_handoff)
         RecoveryService(self._context, self.gossip.range_map, self.membership)
         FounderReservation(runtime, endpoint, seeds)
-        MembershipService(self._context, self.membership, replicas)
+        MembershipService(self._context, self.gossip, self.membership, replicas)
 
     async def start(self) -> None:
         """Load the disk and listen. Joining continues in the background."""

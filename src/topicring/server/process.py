@@ -332,7 +332,7 @@ class _PeerProcess:
             manifest,
             self._build_peer_info(),
             settings.seeds,
-            verifier.verify_token,
+            verifier,
             read_policy=settings.read_policy,
             trusts_disk=settings.trusts_disk,
         )

@@ -1,4 +1,4 @@
-"""Receives renewed certificates, and receives and spreads the updates of the root."""
+"""Receives renewed certificates, and spreads the root's updates and institutions' limits."""
 
 import asyncio
 import logging
@@ -12,6 +12,7 @@ from topicring.protocol.method import Method, Sender
 from topicring.server.tls_contexts import PeerContexts
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.tls import TlsNetwork
+from topicring.trust import certificates
 from topicring.trust.institution_certificates import InstitutionCertificate, select_certificates
 from topicring.trust.tokens import TokenVerifier
 
@@ -59,6 +60,7 @@ class RenewalService:
         self._is_changed = asyncio.Event()
         self._is_changed.set()  # The credentials file may have updates that other peers lack.
         contexts.change_callbacks.append(self._apply_credentials)
+        verifier.on_newer_limits = lambda pem: self._share_institutions([pem])
         gossip.watch_set(SET_NAME, self._merge_updates)
         gossip.watch_set(INSTITUTION_SET_NAME, self._merge_institutions)
         endpoint.register(OFFER_INSTITUTIONS, self._handle_institutions)
@@ -76,9 +78,11 @@ class RenewalService:
     async def publish_changes(self) -> None:
         while await self._is_changed.wait():
             self._is_changed.clear()
-            if updates := self._contexts.credentials.root_updates:
-                self._gossip.share_set(SET_NAME, map(str.encode, updates))
-                self._gossip.share_set(INSTITUTION_SET_NAME, self._merge_institutions([]))
+            credentials = self._contexts.credentials
+            self._gossip.share_set(SET_NAME, map(str.encode, credentials.root_updates))
+            issuers = certificates.decode_chain(credentials.certificate)[1:]
+            limited = [each for each in issuers if certificates.read_limits(each).revision]
+            self._share_institutions([certificates.encode_chain(each).encode() for each in limited])
             try:
                 await self._contexts.save_renewal()
             except UnavailableError as error:
@@ -97,23 +101,28 @@ class RenewalService:
         return TrustState([*credentials.root_updates], credentials.certificate, unlisted, gateways)
 
     async def _handle_institutions(self, pems: list[bytes], sender: Sender) -> list[bytes]:
+        merged = self._share_institutions(pems)
+        await self._gossip.flush_state()
+        return merged
+
+    def _share_institutions(self, pems: list[bytes]) -> list[bytes]:
         merged = self._merge_institutions(pems)
         self._gossip.share_set(INSTITUTION_SET_NAME, merged)
-        await self._gossip.flush_state()
         return merged
 
     def _merge_institutions(self, pems: list[bytes]) -> list[bytes]:
         roots, known = self._verifier.roots, self._institution_certificates
         for digest, found in select_certificates(pems, roots).items():
             known[digest] = max(found, known.get(digest, found))
-        if len(roots.current.roots) == 1:
-            known.clear()
-        first_number = roots.current.roots[0].number
-        return [
-            institution_certificate.pem
-            for institution_certificate in known.values()
-            if institution_certificate.root_number >= first_number
-        ]
+            if found.limits > self._verifier.get_limits(found.institution):
+                self._verifier.institution_limits[found.institution] = found.limits
+        first_root, *later_roots = roots.current.roots
+        self._institution_certificates = {
+            digest: each
+            for digest, each in known.items()
+            if each.root_number >= first_root.number and (later_roots or each.limits.revision)
+        }
+        return [each.pem for each in self._institution_certificates.values()]
 
     async def _handle_certificate(self, chain: str, sender: Sender) -> bool:
         is_relayed = self._endpoint.local.is_gateway  # No command can dial it.

@@ -4,6 +4,7 @@ Neither file is secret. The institution's key never leaves its directory.
 """
 
 import hashlib
+import time
 from pathlib import Path
 from typing import Literal
 
@@ -62,9 +63,15 @@ def request_admission(directory: Path, institution: str) -> tuple[str, str]:
 
 
 def admit_institution(
-    authority: Authority, institution: str, request: bytes, *, allows_new_key: bool = False
+    authority: Authority,
+    institution: str,
+    request: bytes,
+    *,
+    allows_new_key: bool = False,
+    max_descriptors: int | None = None,
+    max_peers: int | None = None,
 ) -> tuple[Admission, str]:
-    """Return the admission, and the fingerprint of `request`."""
+    """Return the admission, and the fingerprint of `request`. A limit of None stays as it was."""
     authority.check_administrator("admit an institution")
     validate_admitted_name(institution)
     try:
@@ -88,8 +95,10 @@ def admit_institution(
                 "if that key was lost, pass --new-key"
             )
         allow_intermediates(authority)
+        previous = authority.read_institution_limits().get(institution, certificates.NO_LIMITS)
+        limits = _revise_limits(previous, max_descriptors, max_peers)
         certificate = certificates.create_institution_certificate(
-            authority.issuer, institution, key
+            authority.issuer, institution, key, limits
         )
         expires_at = certificates.read_expiry(certificate)
         pem = certificates.encode_chain(certificate)
@@ -106,6 +115,19 @@ def admit_institution(
         signed_list = authority.sign_document(revocations, "revocation-list")
         admission = msgspec.structs.replace(admission, format_version=2, revocations=signed_list)
     return admission, compute_fingerprint(certificates.encode_public_key(key))
+
+
+def _revise_limits(
+    previous: certificates.InstitutionLimits, max_descriptors: int | None, max_peers: int | None
+) -> certificates.InstitutionLimits:
+    if max_descriptors is None and max_peers is None:
+        return previous
+    return certificates.InstitutionLimits(
+        # The time orders the admissions from different copies of the directory.
+        max(previous.revision + 1, int(time.time())),
+        previous.max_descriptors if max_descriptors is None else max_descriptors,
+        previous.max_peers if max_peers is None else max_peers,
+    )
 
 
 def accept_admission(directory: Path, content: bytes) -> Authority:

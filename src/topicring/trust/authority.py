@@ -218,6 +218,16 @@ class Authority:
     def read_subjects(self) -> list[Subject]:
         return read_issuances(self._subjects_path, Subject)
 
+    def read_institution_limits(self) -> dict[str, certificates.InstitutionLimits]:
+        """Return the limits of each institution's last admission from this directory."""
+        return {
+            subject.institution: certificates.read_limits(
+                certificates.decode_chain(subject.certificate)[0]
+            )
+            for subject in self.read_subjects()
+            if subject.certificate
+        }
+
     def record_subject(self, subject: Subject) -> None:
         append_issuance(self._subjects_path, subject, self.directory / AUTHORITY_FILE)
 

@@ -6,6 +6,7 @@ The extensions are those that `ssl.VERIFY_X509_STRICT` requires.
 """
 
 import hashlib
+import re
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
@@ -25,11 +26,25 @@ _CA_LIFETIME = timedelta(days=100 * 365)
 # A peer whose wall clock is behind, by any amount, must still accept a new certificate.
 _VALID_FROM = datetime(1970, 1, 1, tzinfo=UTC)
 _INSTITUTION_UNIT = "institution"
+# An alternative name, which TLS and release 0.5 ignore, and `openssl x509 -text` shows.
+_LIMITS_URI = "urn:topicring:limits:revision={};max-descriptors={};max-peers={}"
+_LIMITS_PATTERN = re.compile(_LIMITS_URI.replace("{}", r"(\d{1,18})"))
 
 
 class Issuer(NamedTuple):
     key: PrivateKey
     certificate: Certificate
+
+
+class InstitutionLimits(NamedTuple):
+    """Of an institution's certificates, the one with the highest `revision` is in force."""
+
+    revision: int = 0  # 0 if the institution has never had limits.
+    max_descriptors: int = 0  # 0 means no limit, as in `max_peers`.
+    max_peers: int = 0
+
+
+NO_LIMITS = InstitutionLimits()
 
 
 def generate_key() -> PrivateKey:
@@ -104,12 +119,17 @@ def read_signing_request(pem: bytes) -> tuple[str, PublicKey]:
     return _get_attribute(request.subject, NameOID.ORGANIZATION_NAME), get_public_key(request)
 
 
-def create_institution_certificate(root: Issuer, institution: str, key: PublicKey) -> Certificate:
+def create_institution_certificate(
+    root: Issuer, institution: str, key: PublicKey, limits: InstitutionLimits = NO_LIMITS
+) -> Certificate:
     subject, expiry = _build_institution_subject(institution), root.certificate.not_valid_after_utc
     builder = _start_certificate(subject, key, expiry, x509.BasicConstraints(True, 0))
     builder = builder.add_extension(
         x509.NameConstraints([x509.DirectoryName(subject)], None), critical=True
     )
+    if limits.revision:
+        uri = x509.UniformResourceIdentifier(_LIMITS_URI.format(*limits))
+        builder = builder.add_extension(x509.SubjectAlternativeName([uri]), critical=False)
     return _sign_certificate(builder, root.key, root.certificate.subject)
 
 
@@ -148,6 +168,17 @@ def read_institution(certificate: Certificate) -> str:
     if _get_attribute(subject, NameOID.COMMON_NAME):
         return ""
     return _get_attribute(subject, NameOID.ORGANIZATION_NAME)
+
+
+def read_limits(certificate: Certificate) -> InstitutionLimits:
+    try:
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    except x509.ExtensionNotFound:
+        return NO_LIMITS
+    for uri in names.get_values_for_type(x509.UniformResourceIdentifier):
+        if match := _LIMITS_PATTERN.fullmatch(uri):
+            return InstitutionLimits(*map(int, match.groups()))
+    return NO_LIMITS
 
 
 def read_expiry(certificate: Certificate) -> int:

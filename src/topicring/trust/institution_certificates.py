@@ -1,7 +1,8 @@
-"""The institutions' certificates that peers hold while the root is being replaced.
+"""The institutions' certificates that peers hold: those with limits, and all in a root replacement.
 
-An institution deposits its old certificate, and the administrator a new one for the same key. So
-an institution moves to the new root through any peer, even if it runs none.
+Peers share the former because a token carries the certificate of its time, whose limits may be
+outdated. In a replacement, an institution deposits its old certificate, and the administrator a
+new one for the same key. So it moves to the new root through any peer, even if it runs none.
 """
 
 import contextlib
@@ -16,6 +17,7 @@ from topicring.trust.signing import DECODE_ERRORS
 @dataclass(frozen=True, order=True)
 class InstitutionCertificate:
     root_number: int
+    limits: certificates.InstitutionLimits
     pem: bytes
     institution: str
 
@@ -34,6 +36,8 @@ def select_certificates(
             digest = certificates.compute_institution_digest(name, key)
             for number, issuer in issuers.items():
                 if name and certificates.is_issued_by(certificate, issuer):
-                    found = InstitutionCertificate(number, pem, name)
+                    found = InstitutionCertificate(
+                        number, certificates.read_limits(certificate), pem, name
+                    )
                     selected[digest] = max(found, selected.get(digest, found))
     return selected

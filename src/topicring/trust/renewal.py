@@ -5,7 +5,7 @@ import time
 from topicring.model.errors import InvalidRequestError
 from topicring.trust import certificates
 from topicring.trust.authority import PEER_LIFETIME_DAYS, SECONDS_PER_DAY, Authority
-from topicring.trust.certificates import Certificate
+from topicring.trust.certificates import NO_LIMITS, Certificate
 from topicring.trust.institution_certificates import select_certificates
 from topicring.trust.names import is_within
 from topicring.trust.revocation import RevocationList
@@ -31,11 +31,19 @@ class Renewer:
         self._admissions = {
             issuance.name: issuance for issuance in issuances if issuance.institution_digest
         }
+        self._limits = authority.read_institution_limits()
         self._institution_pems = {
             subject.certificate.encode()
             for subject in authority.read_subjects()
             if subject.certificate
         }
+
+    def list_limit_offers(self) -> list[bytes]:
+        """Return this directory's newest certificate of each institution that has limits."""
+        authority = self._authority
+        own_pem = (authority.stored.institution_certificate or "").encode()
+        known = select_certificates([own_pem, *self._institution_pems], authority.roots)
+        return sorted(each.pem for each in known.values() if each.limits.revision)
 
     def list_outdated_peers(self, revocations: RevocationList, is_forced: bool) -> set[str]:
         """Return the names whose last certificate from this directory is valid, and due."""
@@ -163,7 +171,9 @@ class Renewer:
 
     def _certify_institution(self, previous: Certificate) -> Certificate:
         name, key = certificates.read_institution(previous), certificates.get_public_key(previous)
-        return certificates.create_institution_certificate(self._authority.issuer, name, key)
+        limits = max(certificates.read_limits(previous), self._limits.get(name, NO_LIMITS))
+        issuer = self._authority.issuer
+        return certificates.create_institution_certificate(issuer, name, key, limits)
 
     def _is_due(self, name: str, expires_at: int) -> bool:
         return expires_at - time.time() < self._lifetimes[name] * RENEWAL_FRACTION

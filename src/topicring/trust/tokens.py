@@ -1,6 +1,7 @@
 """Publisher and administrator tokens, which any peer verifies without asking another."""
 
 import functools
+from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
@@ -15,7 +16,7 @@ from topicring.trust.revocation import (
     group_publisher_entries,
 )
 from topicring.trust.roots import Root, RootHistory
-from topicring.trust.signing import sign_document
+from topicring.trust.signing import read_signer, sign_document
 
 MAX_TOKEN_LENGTH = 4096
 _CACHED_TOKEN_COUNT = 8192  # A leader gets the tokens of all publishers.
@@ -55,6 +56,9 @@ def decode_token(token: str, roots: RootHistory, *, accepts_retired: bool = Fals
 class TokenVerifier:
     def __init__(self, roots: RootHistory) -> None:
         self.revocations = RevocationList()
+        # By institution. `on_newer_limits` gets the certificate of a token that is ahead of it.
+        self.institution_limits: dict[str, certificates.InstitutionLimits] = {}
+        self.on_newer_limits: Callable[[bytes], object] = lambda _: None
         self.set_roots(roots)
 
     @property
@@ -68,9 +72,17 @@ class TokenVerifier:
     def set_roots(self, roots: RootHistory) -> None:
         self.roots = roots
         # Only the signature check is cached. A failure raises, so forgeries evict nothing.
-        self._decode_token = functools.lru_cache(_CACHED_TOKEN_COUNT)(
-            functools.partial(decode_token, roots=roots)
-        )
+        self._decode_token = functools.lru_cache(_CACHED_TOKEN_COUNT)(self._decode_new_token)
+
+    def get_limits(self, institution: str) -> certificates.InstitutionLimits:
+        return self.institution_limits.get(institution, certificates.NO_LIMITS)
+
+    def _decode_new_token(self, token: str) -> Claims:
+        claims = decode_token(token, self.roots)
+        signer = read_signer(token) if claims.institution else None
+        if signer and certificates.read_limits(signer) > self.get_limits(claims.institution):
+            self.on_newer_limits(certificates.encode_chain(signer).encode())
+        return claims
 
     def verify_token(self, token: str, wall_time: float) -> Claims:
         """Return the claims of `token`. Raises `UnauthenticatedError` unless it is valid now."""

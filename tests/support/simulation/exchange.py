@@ -15,9 +15,9 @@ from tests.support.simulation.manifests import build_scenario_manifest
 from tests.support.simulation.network import Fabric, SimulatedNetwork
 from tests.support.simulation.node import Node
 from tests.support.simulation.runtime import SimulatedRuntime
+from tests.support.simulation.trust import SimulatedVerifier
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.membership.founding import bootstrap_ring
-from topicring.model.errors import UnauthenticatedError
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import (
     COPY_COUNT,
@@ -33,7 +33,6 @@ from topicring.replica.state.range_state import RangeState
 from topicring.replica.state.snapshot import RangeCapture
 from topicring.storage.disk import Identity
 from topicring.transport.endpoint import Endpoint
-from topicring.trust.tokens import Claims
 
 logger = logging.getLogger(__name__)
 
@@ -70,7 +69,7 @@ class Exchange:
         self.founder_images = {}  # The oldest backups.
         self.has_seeds = True  # Whether the nodes that start from now on get `--join` addresses.
         self.older_names = set()  # Of the nodes that are created with the previous version.
-        self.revoked_tokens = set()
+        self.verifier = SimulatedVerifier()
         self._clones = []
         self._newest_host = None
         self._worker_numbers = collections.Counter()  # The highest, by credential.
@@ -79,12 +78,6 @@ class Exchange:
         self._pending_workers = []  # The names that `_newest_host` still lacks.
         self._rng = scheduler.create_rng("exchange")
         self.monitor.handoff_listeners.append(lambda _: self.counters.update(["handoff_steps"]))
-
-    def verify_token(self, token, wall_time):
-        """A token is its publisher's name, and empty for an administrator."""
-        if token in self.revoked_tokens:
-            raise UnauthenticatedError(f"the token of {token!r} is revoked")
-        return Claims(token, "id", 0, is_administrator=not token)
 
     @property
     def drives(self):

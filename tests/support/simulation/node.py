@@ -183,7 +183,7 @@ class Node:
             self._exchange.manifest,
             self.info,
             self.seeds,
-            self._exchange.verify_token,
+            self._exchange.verifier,
             read_policy=self.read_policy,
             trusts_disk=self.trusts_disk,
         )

@@ -21,6 +21,7 @@ from topicring.balancing.placement import (
 from topicring.balancing.view import compute_group_size, compute_member_limit, has_sibling_limit
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
+from topicring.membership.peer_limit import check_peer_limit
 from topicring.model.errors import (
     InvalidRequestError,
     OutcomeUnknownError,
@@ -126,10 +127,12 @@ class Reconfigurator:
         member = request.member
         self._check_version(member)
         if self._log.configuration.get_member(member.id) is None:
+            self._check_peer_limit(member)
             if request.verify_address:
                 self._check_capacity(member.peer)
                 self._begin_admission(member.id)
                 await self._verify_address(member)
+                self._check_peer_limit(member)
             self._check_capacity(member.peer)
             self._joiners[member.id] = member
             self._has_requests.notify()
@@ -364,6 +367,11 @@ class Reconfigurator:
             raise OverloadedError(f"the group has its limit of {capacity} members")
         if has_sibling_limit(members, peer, group_size):
             raise OverloadedError(f"the group has its limit of workers of {peer.credential_name}")
+
+    def _check_peer_limit(self, member: Member) -> None:
+        if max_peers := self._context.get_limits(member.peer.institution).max_peers:
+            own_members = [*self._log.latest_configuration.members, *self._joiners.values()]
+            check_peer_limit(member.peer, max_peers, self._range_map.get_records(), own_members)
 
     def _begin_admission(self, member_id: MemberId) -> None:
         now, log = self._context.runtime.get_time(), self._log

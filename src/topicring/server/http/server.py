@@ -98,7 +98,7 @@ class HttpServer:
         self.inspection = InspectionHandlers(peer, metrics, worker)
         self._operations = [
             *ReadHandlers(peer.manifest, peer.coordinator, metrics).list_operations(),
-            *WriteHandlers(peer.manifest, peer.coordinator, metrics).list_operations(),
+            *WriteHandlers(peer.manifest, peer.coordinator, verifier, metrics).list_operations(),
             *self.inspection.list_operations(),
             Operation("openapi", "GET", "/openapi.json", self._get_openapi, "local", dict),
             *list_asset_operations(),

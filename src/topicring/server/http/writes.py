@@ -8,7 +8,7 @@ import msgspec
 
 from topicring.coordinator.admission import Demand, estimate_write
 from topicring.coordinator.coordinator import Coordinator
-from topicring.coordinator.quotas import Charge
+from topicring.coordinator.quotas import INSTITUTION_PREFIX, Charge
 from topicring.coordinator.source_deletion import SourceSelector
 from topicring.coordinator.writes import CancellationResult, RowResult
 from topicring.curve.interval import KEY_BYTES
@@ -32,7 +32,7 @@ from topicring.server.http.decoding import SLICE_ITEM_COUNT, BatchDecoder, decod
 from topicring.server.http.responses import Response, describe_error, encode_json
 from topicring.server.http.routing import Operation, RoutedRequest
 from topicring.server.metrics import Metrics
-from topicring.trust.tokens import Claims
+from topicring.trust.tokens import Claims, TokenVerifier
 
 _REGISTER_DECODER = msgspec.json.Decoder(api.RegisterRequest, float_hook=parse_number)
 _BATCH_REGISTER_DECODER = BatchDecoder(api.BatchRegisterRequest, "descriptors")
@@ -65,7 +65,14 @@ def _build_scoped_id(call: RoutedRequest) -> bytes:
 
 
 class WriteHandlers:
-    def __init__(self, manifest: Manifest, coordinator: Coordinator, metrics: Metrics) -> None:
+    def __init__(
+        self,
+        manifest: Manifest,
+        coordinator: Coordinator,
+        verifier: TokenVerifier,
+        metrics: Metrics,
+    ) -> None:
+        self._verifier = verifier
         self._manifest = manifest
         self._coordinator = coordinator
         self._metrics = metrics
@@ -241,10 +248,9 @@ class WriteHandlers:
 
     async def _register_rows(self, call: RoutedRequest, batch: DescriptorBatch) -> list[RowResult]:
         self._coordinator.check_metadata_sizes(batch)
-        claims, refund_rows = call.get_claims(), None
-        if claims.quota or claims.write_rate:
-            charge = Charge(claims.publisher, len(batch), claims.quota, claims.write_rate)
-            refund_rows = await self._coordinator.charge_rows(charge, call.get_timeout())
+        refund_rows = None
+        if charges := self._list_charges(call.get_claims(), len(batch)):
+            refund_rows = await self._coordinator.charge_accounts(charges, call.get_timeout())
         results = await self._coordinator.register(
             batch,
             _build_scoped_id(call),
@@ -257,6 +263,15 @@ class WriteHandlers:
         if refund_rows and (count := sum(not isinstance(e, OutcomeUnknownError) for e in errors)):
             refund_rows(count)
         return results
+
+    def _list_charges(self, claims: Claims, row_count: int) -> list[Charge]:
+        charges, institution = [], claims.publisher.rpartition("@")[2]
+        if claims.quota or claims.write_rate:
+            charges.append(Charge(claims.publisher, row_count, claims.quota, claims.write_rate))
+        limit = self._verifier.get_limits(institution).max_descriptors
+        if limit and not claims.is_administrator:
+            charges.append(Charge(INSTITUTION_PREFIX + institution, row_count, limit, 0))
+        return charges
 
     async def _decode_keys(self, call: RoutedRequest) -> list[bytes]:
         keys = []
