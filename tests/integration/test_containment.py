@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import signal
 import subprocess
 import sys
 import time
@@ -192,3 +193,28 @@ def test_peer_past_the_limit_of_its_institution_waits_until_another_leaves(tmp_p
         leave = CliRunner().invoke(main, ["leave", f"--data-dir={tmp_path / member.name}"])
         assert leave.exit_code == 0, leave.output
         wait_until(lambda: is_ready(waiting))
+
+
+def test_member_with_a_changed_row_quarantines_its_copy_and_copies_again():
+    with LocalCluster(peers=3) as cluster, contextlib.ExitStack() as stack:
+        sources = [f"{SOURCE}/{index}" for index in range(6000)]
+        metadata = [{"text": "a" * (index % 400)} for index in range(6000)]  # Inline and cold.
+        with Client(cluster.urls, cluster.token) as client:
+            client.register_many([VECTOR] * 6000, sources, metadata)
+        processes = []
+        for peer in cluster.peers:
+            cluster.stop_peer(peer.name)
+        for peer in cluster.peers:
+            program = "-m", "tests.support.row_changes"
+            processes.append(stack.enter_context(run_peer(peer, program=program)))
+        wait_until(lambda: all(map(is_ready, cluster.peers)))
+
+        changed, *others = cluster.peers
+        processes[0].send_signal(signal.SIGUSR1)
+        wait_until(lambda: "its rows differed" in str(fetch_status(changed).warnings))
+        wait_until(lambda: fetch_status(changed).descriptor_count == 6000 and is_ready(changed))
+        assert list(Path(changed.data_dir).glob("quarantine*"))
+        for peer in cluster.peers:
+            with Client(peer.url) as client:
+                assert sorted(row.source for row in client.list_descriptors()) == sorted(sources)
+        assert not any(list(Path(peer.data_dir).glob("quarantine*")) for peer in others)

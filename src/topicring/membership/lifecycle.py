@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import functools
 import logging
+import math
 from collections.abc import Awaitable, Callable
 
 from topicring.curve.interval import KEY_SPACE
@@ -49,6 +50,7 @@ from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
 from topicring.replica.state.range_state import RangeState
 from topicring.replica.state.snapshot import convert_stream
+from topicring.replica.verification import RowMismatchError
 from topicring.runtime.tasks import Signal, TaskSet
 from topicring.storage.disk import Identity, StoredReplica
 from topicring.storage.errors import CorruptDataError, DiskFailedError
@@ -60,6 +62,7 @@ MAX_DISSOLVED_GROUPS = 16
 FIRST_JOIN_DELAY = 0.1
 MAX_JOIN_DELAY = 3.0
 DISK_RETRY_DELAY = 20.0
+MISMATCH_REPORT_DURATION = 3600.0  # The repair takes seconds, but the cause may remain.
 RECOVERY_CHECK_PERIOD = 0.5
 RIVAL_ANNOUNCEMENT_PERIOD = 2.0
 # A disk that cannot take this much more would fail again at the next write.
@@ -97,6 +100,7 @@ class MembershipLifecycle:
         self._founding: FoundedGroup | None = None
         self._recovered_group: RecoveredGroup | None = None
         self._may_have_missed_recovery = False  # Between memberships. `FenceCheck` explains it.
+        self._mismatch = -math.inf, ""  # The end of its report, and the message.
         self._was_member = False  # In an earlier membership of this process.
         duplicates = DuplicateMonitor(context, self._has_been_member, self._report_fatal_error)
         self.get_duplicate_error = duplicates.get_error
@@ -121,6 +125,12 @@ class MembershipLifecycle:
     def get_capacity_warning(self) -> str | None:
         """Return why this peer joins no range, if none fits."""
         return None if self.current else self._joiner.capacity_warning.message
+
+    def get_mismatch_warning(self) -> str | None:
+        end_time, message = self._mismatch
+        if self._context.runtime.get_time() < end_time:
+            return f"this peer {message}; check the host's memory and installation"
+        return self.replica.verifier.warning.message if self.replica else None
 
     @property
     def replica(self) -> Replica | None:
@@ -380,7 +390,10 @@ class MembershipLifecycle:
             if was_fenced or membership.is_fenced:
                 self.fences.raise_disputes(replica)  # It may have adopted fenced keys.
                 is_fenced = True
-        except (ForkLostError, StateRollbackError, RetentionSpaceError) as error:
+        except (ForkLostError, StateRollbackError, RowMismatchError, RetentionSpaceError) as error:
+            if isinstance(error, RowMismatchError):
+                end_time = self._context.runtime.get_time() + MISMATCH_REPORT_DURATION
+                self._mismatch = end_time, f"quarantined its copy of group {group_id:x}: {error}"
             notice, winner, origin = plan_rejoining(replica, error)
             membership.is_copy_redundant = False
             self._joiner.contacts = replica.log.list_contacts()

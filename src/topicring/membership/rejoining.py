@@ -10,6 +10,7 @@ from topicring.protocol.raft_state import Lineage
 from topicring.raft.core.errors import StateRollbackError
 from topicring.raft.core.forks import ForkLostError
 from topicring.replica.replica import Replica
+from topicring.replica.verification import RowMismatchError
 
 logger = logging.getLogger(__name__)
 
@@ -21,7 +22,8 @@ class Rejoining(NamedTuple):
 
 
 def plan_rejoining(
-    replica: Replica, error: ForkLostError | StateRollbackError | RetentionSpaceError
+    replica: Replica,
+    error: ForkLostError | StateRollbackError | RowMismatchError | RetentionSpaceError,
 ) -> Rejoining:
     """Also log the cause."""
     group_id, member_id = replica.identity.group_id, replica.identity.member_id
@@ -44,10 +46,15 @@ def plan_rejoining(
         notice = RemovalNotice(group_id, member_id, group_id, position=error.position)
         is_behind = last_position < error.position
         return Rejoining(notice, origin=None if is_behind else CopyOrigin.DIVERGED)
+    notice = RemovalNotice(group_id, member_id, group_id, position=last_position)
+    if isinstance(error, RowMismatchError):
+        logger.error(
+            "quarantining the replica of group %x, and copying it anew: %s", group_id, error
+        )
+        return Rejoining(notice)
     logger.warning(
         "quarantining the replica of group %x, and joining anew: it has keys without a "
         "live owner, and the disk has no space for a second copy",
         group_id,
     )
-    notice = RemovalNotice(group_id, member_id, group_id, position=last_position)
     return Rejoining(notice, origin=CopyOrigin.RETAINED)

@@ -1,4 +1,4 @@
-"""The commands in a group's log: writes, handoff steps, takeovers and evictions."""
+"""The commands in a group's log: writes, handoff steps, takeovers, evictions and row checks."""
 
 import msgspec
 
@@ -9,6 +9,7 @@ from topicring.model.keys import Indices, count_keys, decode_keys
 from topicring.model.request_id import ADMINISTRATOR_SCOPE, REQUEST_ID_BYTES
 from topicring.model.ring import GroupId
 from topicring.protocol.compression import decompress_command
+from topicring.protocol.raft_state import ANNOTATION_PREFIX
 from topicring.protocol.replica_messages import Deletion, Registration, WriteKind
 from topicring.protocol.request_records import SCOPE_OFFSET, compute_deletion_digest
 from topicring.protocol.steps import SourceStep, TargetStep
@@ -64,8 +65,25 @@ class DictionaryChange(msgspec.Struct, array_like=True, tag=62, forbid_unknown_f
     ratio: float
 
 
+class RowHash(msgspec.Struct, array_like=True, frozen=True, forbid_unknown_fields=True):
+    release: str  # Only hashes of one release are comparable.
+    digest: bytes
+
+
+class RowCheck(msgspec.Struct, array_like=True, tag=101, forbid_unknown_fields=True):
+    """Each member hashes its rows as of this entry: see `replica.verification`."""
+
+    id: int  # Random, because a fork of the log reuses the index.
+
+
+class RowVerdict(msgspec.Struct, array_like=True, tag=102, forbid_unknown_fields=True):
+    check_id: int
+    majority_hash: RowHash
+
+
+Annotation = RowCheck | RowVerdict  # These change no replicated state.
 # These change neither rows nor ownership, so only later writes need their commit.
-HistoryCommand = Eviction | StrictEviction | FloorCorrection | DictionaryChange
+HistoryCommand = Eviction | StrictEviction | FloorCorrection | DictionaryChange | Annotation
 _Control = SourceStep | TargetStep | Takeover | HistoryCommand
 Command = Registration | Deletion | _Control | TimedWrite | AttributedWrite
 
@@ -141,7 +159,7 @@ def decode_write(write: Registration | Deletion, dimensions: int) -> Write:
 
 def decode_command(data: bytes, dimensions: int) -> DecodedCommand:
     try:
-        command = _decoder.decode(decompress_command(data))
+        command = _decoder.decode(decompress_command(data).removeprefix(ANNOTATION_PREFIX))
     except msgspec.ValidationError as error:
         # Skipping it would fork the state. The peer exits, and keeps its data.
         raise TopicringError(
@@ -157,4 +175,5 @@ def decode_command(data: bytes, dimensions: int) -> DecodedCommand:
 
 
 def encode_command(command: Command) -> bytes:
-    return msgspec.msgpack.encode(command)
+    data = msgspec.msgpack.encode(command)
+    return ANNOTATION_PREFIX + data if isinstance(command, Annotation) else data

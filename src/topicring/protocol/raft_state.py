@@ -29,6 +29,11 @@ class DiskTrust(enum.IntEnum):
     CONFIRMED = 3  # An operator states that it was neither restored nor cloned.
 
 
+# Starts a command that changes no state, so a log that lacks it has lost nothing. MessagePack and
+# zstd start with other bytes. From protocol version 6 on.
+ANNOTATION_PREFIX = b"\xc1"
+
+
 class Elector(msgspec.Struct, frozen=True, array_like=True, gc=False):
     id: MemberId
     name: str

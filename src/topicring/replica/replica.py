@@ -10,6 +10,7 @@ from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.ring import COPY_COUNT, HandoffSummary, RangeLoad, RangeRecord
 from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.commands import (
+    Annotation,
     Command,
     DecodedCommand,
     HistoryCommand,
@@ -29,6 +30,7 @@ from topicring.replica.sealer import Sealer
 from topicring.replica.space import SpaceMonitor
 from topicring.replica.state.machine import RangeMachine
 from topicring.replica.state.range_state import RangeState
+from topicring.replica.verification import RowVerifier
 from topicring.replica.writes.batching import WriteBatcher
 from topicring.replica.writes.pacing import MIN_PACED_QUERY_RATE, BatchingPolicy
 from topicring.replica.writes.queue import WriteQueue
@@ -80,6 +82,7 @@ class Replica:
         self.read_policy = context.read_policy
         self.range_map = context.directory.range_map
         self.space = SpaceMonitor(context, self.log, self.machine, on_failure)
+        self.verifier = RowVerifier(context, self.log, self.machine, self._handle_log_failure)
         self.is_closed = False
         self.split_capture: SplitCapture | None = None
         self._peer_name = context.endpoint.local.name
@@ -135,6 +138,7 @@ class Replica:
         await self._tasks.close()
         await self._sealer.close()
         await self._compactor.close()
+        await self.verifier.close()
         self.changed.notify()
 
     async def propose(self, command: Command | None, timeout: float) -> object:
@@ -230,6 +234,9 @@ class Replica:
         self._on_failure(error)
 
     def _record_command(self, command: DecodedCommand) -> None:
+        if isinstance(command, Annotation):
+            self.verifier.record_command(command)
+            return
         self._compactor.record_command(command)
         self.space.record_command(command)
         if type(command) is not Write:

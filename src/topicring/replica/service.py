@@ -11,6 +11,7 @@ from topicring.curve.interval import DIGEST_BYTES, KEY_SPACE, Interval
 from topicring.model.clocks import ClockReading
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, MemberId, PeerInfo
+from topicring.protocol.commands import RowHash
 from topicring.protocol.method import Sender
 from topicring.protocol.replica_messages import (
     AUTHORIZED_BULK_WRITE,
@@ -67,6 +68,7 @@ from topicring.replica.reads.wide_search import WideSearchService
 from topicring.replica.replica import Replica
 from topicring.replica.space import REPORT_LOW_SPACE, REPORT_SPARE_BYTES
 from topicring.replica.state.deletions import may_change_deletions
+from topicring.replica.verification import GET_ROW_HASH
 from topicring.replica.writes.checks import compute_max_issue_time_ms
 from topicring.replica.writes.commit import (
     commit_write,
@@ -102,6 +104,7 @@ class ReplicaService:
         for method in (AUTHORIZED_WRITE, AUTHORIZED_BULK_WRITE, *older_methods):
             context.endpoint.register(method, self._handle_write)
             context.endpoint.set_relay_check(method, self._check_writer_version)
+        context.endpoint.register(GET_ROW_HASH, self._handle_row_hash)
         context.endpoint.register(GET_LANDMARKS, self._handle_landmarks)
         context.endpoint.register(COUNT_ROWS, self._handle_count)
         context.endpoint.register(CHECK_DELETIONS, self._handle_deletion_check)
@@ -256,6 +259,9 @@ class ReplicaService:
         if replica.is_loading:  # They would be outdated in seconds.
             raise UnavailableError(f"group {group_id:x} takes a bulk load, and no queries")
         return await self._landmark_builder.load_landmarks(replica.state.table, record)
+
+    async def _handle_row_hash(self, check_id: int, _: Sender) -> RowHash | None:
+        return await self.replica.verifier.wait_for_hash(check_id) if self.replica else None
 
     def _handle_low_space(self, ids: tuple[GroupId, MemberId], _: Sender) -> None:
         group_id, member_id = ids

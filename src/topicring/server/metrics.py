@@ -19,8 +19,9 @@ from topicring.health.liveness import LEADERLESS_AFTER
 from topicring.model.api import QueryStats
 from topicring.model.errors import ERROR_CODES
 from topicring.runtime.overload import LEVEL_COUNT
+from topicring.runtime.release import RELEASE_VERSION
 from topicring.server.peer import Peer
-from topicring.server.views import RELEASE_VERSION, describe_ring
+from topicring.server.views import describe_ring
 from topicring.transport.network import Traffic
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"

@@ -212,6 +212,7 @@ class Peer:
         messages = {cause: get_message() for cause, get_message in self.process_warnings.items()}
         messages["no_fitting_range"] = self.membership.get_capacity_warning()
         messages["quarantined_copy"] = self._cleaner.get_warning()
+        messages["row_mismatch"] = self.membership.get_mismatch_warning()
         messages["lost_writes"] = self._lost_copies.get_warning()
         if duplicate := self.membership.get_duplicate_error():
             messages["duplicate_name"] = str(duplicate)

@@ -3,17 +3,15 @@
 import os
 import time
 from collections import Counter
-from importlib import metadata
 
 from topicring.balancing.spread import DOMAIN_KINDS, find_critical_domains
 from topicring.curve.interval import Interval
 from topicring.health.member_status import list_missing_voters
 from topicring.model import api
 from topicring.model.ring import VOTER_COUNT, RangeRecord
+from topicring.runtime.release import RELEASE_VERSION
 from topicring.server.peer import Peer
 from topicring.transport.frames import MIN_PROTOCOL_VERSION
-
-RELEASE_VERSION = metadata.version("topicring")
 
 
 def describe_ring(peer: Peer) -> api.Ring:

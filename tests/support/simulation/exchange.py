@@ -60,6 +60,7 @@ class Exchange:
         self.monitor = OwnershipMonitor()
         self.counters = collections.Counter()
         self.losing_group_ids = set()  # Of a dispute. Their copies stay, by design.
+        self.has_changed_rows = False  # Set by a test that changes one member's rows.
         self.traffic = {}
         self.hosts = []
         self.nodes = {}  # By name, without the decommissioned ones.

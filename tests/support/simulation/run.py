@@ -7,6 +7,7 @@ import logging
 from collections import Counter
 from dataclasses import dataclass
 
+from tests.support.row_changes import use_short_period
 from tests.support.simulation.availability import IsolatedInjector
 from tests.support.simulation.bootstrap import bootstrap_ring_with_crashes
 from tests.support.simulation.cpu import charge_table_operations
@@ -21,6 +22,7 @@ from tests.support.simulation.random_balancer import patch_balancer
 from tests.support.simulation.recoveries import run_recovery_fault
 from tests.support.simulation.recovery_operator import recover_blocked_groups
 from tests.support.simulation.rollbacks import ROLLBACK_FAULTS, run_rollback_fault
+from tests.support.simulation.row_checks import forbid_false_mismatches
 from tests.support.simulation.scheduler import Scheduler
 from tests.support.simulation.small_files import use_small_files
 from tests.support.simulation.workload import Workload
@@ -58,6 +60,8 @@ def run_scenario(scenario, log_stream=None, script=None):
         charge_table_operations(scheduler),
         thresholds,
         forbid_unexplained_damage(scheduler),
+        forbid_false_mismatches(exchange),
+        contextlib.nullcontext() if script else use_short_period(),
     ):
         logger.info("%s", scenario)
         scheduler.run((script or run_random_faults)(exchange))

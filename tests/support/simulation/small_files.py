@@ -4,7 +4,7 @@ import contextlib
 from unittest import mock
 
 from tests.support.segment_files import use_small_segments
-from topicring.index import field_index, view
+from topicring.index import field_index, row_hash, view
 from topicring.raft.core import tracker
 from topicring.raft.driver import checkpoints, download, driver
 from topicring.replica import sealer
@@ -21,6 +21,7 @@ def use_small_files():
         mock.patch.object(view, "MIN_INDEXED_ROWS", 16),
         mock.patch.multiple(record_run, MAX_PART_COUNT=16, MAX_ROW_COUNT=200),
         mock.patch.multiple(sealer, MIN_COMPRESSED_BYTES=20_000, MIN_SEALED_BYTES=300),
+        mock.patch.object(row_hash, "MAX_PAGE_ROWS", 100),
         mock.patch.object(checkpoints, "MIN_CHECKPOINT_COST", 48 << 10),
         mock.patch.object(download, "_MIN_RESUMED_BYTES", 32 << 10),
         mock.patch.object(driver, "_FOLLOWER_RETENTION_BYTES", 16 << 10),

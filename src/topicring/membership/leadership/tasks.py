@@ -41,6 +41,7 @@ class LeaderTasks:
             leadership_transfer,
         ):
             self._tasks.spawn(component.run())
+        self._tasks.spawn(replica.verifier.run_checks())
         self._tasks.spawn(evict_old_records(context.runtime, replica))
 
     async def close(self) -> None:

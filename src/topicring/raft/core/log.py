@@ -3,7 +3,13 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 
-from topicring.protocol.raft_state import Configuration, Entry, Settings, SnapshotPoint
+from topicring.protocol.raft_state import (
+    ANNOTATION_PREFIX,
+    Configuration,
+    Entry,
+    Settings,
+    SnapshotPoint,
+)
 from topicring.raft.core.errors import InvariantError
 
 _ENTRY_OVERHEAD_BYTES = 128
@@ -119,7 +125,7 @@ class EntryLog:
             if entry.index != self.last_index + 1:
                 raise InvariantError(f"entry {entry.index} does not follow {self.last_index}")
             size = _ENTRY_OVERHEAD_BYTES + len(entry.command)
-            if entry.command:
+            if entry.command and not entry.command.startswith(ANNOTATION_PREFIX):
                 self.command_position = entry.term, entry.index
             if entry.members is not None:
                 size += _MEMBER_BYTES * len(entry.members)

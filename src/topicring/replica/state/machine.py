@@ -8,6 +8,7 @@ import msgspec
 from topicring.index.compression import load_dictionary
 from topicring.model.manifest import Manifest
 from topicring.protocol.commands import (
+    Annotation,
     DecodedCommand,
     DictionaryChange,
     Eviction,
@@ -170,6 +171,8 @@ class RangeMachine:
 def apply_command(state: RangeState, command: DecodedCommand, index: int) -> object:
     if isinstance(command, Write):
         return state.apply_write(command, index)
+    if isinstance(command, Annotation):
+        return None
     if isinstance(command, Eviction):
         if state.can_evict_records(command.last_issue_time_ms):
             is_strict = isinstance(command, StrictEviction)
