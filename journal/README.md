@@ -107,6 +107,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 ## Trust
 
 - [A leader confirms the peer that receives a trust change](confirmed-trust-changes.md)
+- [Containing one institution's mistakes](containment.md)
 - [Institutions that administer themselves](institutions.md)
 - [Peer certificates, tokens and revocation](peer-certificates.md)
 - [Revocations that accumulate, and peers that refuse](revocations-and-refusals.md)

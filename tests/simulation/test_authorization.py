@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from tests.support.batches import get_payload
 from tests.support.simulation.script import define_script_test
 from topicring.coordinator.source_deletion import SourceSelector
-from topicring.model.batch import build_row
+from topicring.model.batch import build_batch, build_row
 from topicring.model.errors import ForbiddenError, UnauthenticatedError, UnavailableError
+from topicring.model.keys import sort_unique_keys
 from topicring.model.request_id import add_request_scope, generate_request_id
 from topicring.model.source_markers import compute_marker_key
 from topicring.protocol.commands import AttributedWrite
@@ -60,9 +61,12 @@ async def test_token_changes_nothing_of_another_publisher(controller):
     key, owner, own_id = entry.key, entry.owner, entry.generate_id("other")
     owner_row = build_row(manifest, owner, entry.vector, entry.source, {"changed": True})
     own_row = build_row(manifest, "other", entry.vector, entry.source, None)
+    sources = list(map(str, range(100)))
+    batch = build_batch(manifest, ["other"] * 99 + [owner], [entry.vector] * 100, sources)
     stored = get_payload(await entry.node.process.run(_get_row(entry)), 0)
     for write in (
         Registration(own_id, owner_row.encode()),
+        Registration(own_id, batch.take(sort_unique_keys(batch.keys)[0]).encode()),
         Registration(own_id, replace(own_row, key_data=key).encode()),
         Registration(own_id, replace(owner_row, key_data=own_row.key_data).encode()),
         Registration(own_id, replace(own_row, payloads=own_row.payloads[:-1] + b",").encode()),

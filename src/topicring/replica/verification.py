@@ -197,7 +197,7 @@ class RowVerifier:
             digests = ", ".join(f"{name} has {each.digest.hex()}" for name, each in hashes.items())
             self.warning.set(
                 f"the voters' rows differ, and no majority agrees, so all keep serving: {digests}; "
-                "compare an export of the range with the publishers' catalogs"
+                "run `topicring sync` for the range's publishers"
             )
 
     async def _append_command(self, command: RowCheck | RowVerdict) -> None:
