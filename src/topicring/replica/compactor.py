@@ -27,6 +27,7 @@ logger = logging.getLogger(__name__)
 # The rows that are written between two periodic checks choose the policy.
 MAX_IDLE_ROWS = 128
 MAX_STEADY_ROWS = 2_048  # Above it, fewer segments save the searches less than their merges cost.
+MAX_UNLOADED_ROWS = 512  # Without queries: a large ring's load gives each range few rows a second.
 # The merge after a load may copy the whole table. Each member delays it by up to this many seconds
 # at random, so that the members of a group, and the peers of a host, need that memory in turn.
 MAX_BULK_EXTENSION = 16.0
@@ -107,7 +108,8 @@ class Compactor:
 
     def check_idle_table(self) -> None:
         """Called every few seconds: merge more thoroughly as the writes slow down."""
-        is_bulk = self._written_count > MAX_STEADY_ROWS
+        max_rows = MAX_STEADY_ROWS if self._is_serving_queries() else MAX_UNLOADED_ROWS
+        is_bulk = self._written_count > max_rows
         self._bulk_check_count = self._bulk_check_count + 1 if is_bulk else 0
         if is_bulk:
             extension = self._runtime.rng.uniform(0, MAX_BULK_EXTENSION)
@@ -122,11 +124,12 @@ class Compactor:
 
     def _choose_policy(self) -> MergePolicy:
         row_count = max(self._written_count, self._previous_written_count)
-        if row_count > MAX_STEADY_ROWS or self._runtime.get_time() < self._bulk_end_time:
-            return BULK_POLICY if self._is_serving_queries() else LOAD_POLICY
-        if row_count <= MAX_IDLE_ROWS:
+        is_extended = self._runtime.get_time() < self._bulk_end_time
+        if row_count <= MAX_IDLE_ROWS and not is_extended:
             return IDLE_POLICY
-        return STEADY_POLICY if self._is_serving_queries() else BULK_POLICY
+        if not self._is_serving_queries():
+            return LOAD_POLICY
+        return BULK_POLICY if is_extended or row_count > MAX_STEADY_ROWS else STEADY_POLICY
 
     def _is_filter_recent(self) -> bool:
         memory = BULK_FILTER_MEMORY if self._choose_policy().is_bulk else FILTER_MEMORY

@@ -40,6 +40,7 @@ from topicring.storage.disk import StoredReplica
 from topicring.transport.calls import fail_future, resolve_future
 
 MAINTENANCE_PERIOD = 4.0
+MAX_LOADING_QUERY_RATE = 0.1
 WRITE_SAMPLE_SIZE = 256
 # An entry that is pending for longer probably waits for the lease of a failed member to expire.
 COMMIT_WAIT_TIMEOUT = 0.25
@@ -124,8 +125,10 @@ class Replica:
 
     @property
     def is_loading(self) -> bool:
-        """Whether the range takes bulk writes, and few queries."""
-        return self._compactor.has_bulk_writes and not self.is_serving_queries
+        """Whether the range takes bulk writes, and next to no queries."""
+        record = self._directory.range_map.get_record(self.identity.group_id)
+        query_rate = record.load.query_rate if record else 0.0
+        return self._compactor.has_bulk_writes and query_rate < MAX_LOADING_QUERY_RATE
 
     async def start(self) -> None:
         await self.log.start()

@@ -1,4 +1,5 @@
 import asyncio
+import random
 from unittest import mock
 
 import numpy as np
@@ -21,6 +22,7 @@ class FailingRuntime:
 
     def __init__(self, *errors):
         self.call_count = self.now = 0
+        self.rng = random.Random(0)
         self._errors = list(errors)
 
     def get_time(self):
@@ -92,12 +94,12 @@ async def test_failed_compaction_is_reported_and_retried_at_the_next_periodic_ch
     asyncio.get_running_loop().set_exception_handler(
         lambda _, context: errors.append(type(context["exception"]))
     )
-    table, runtime = build_table(4), FailingRuntime(MemoryError)
+    table, runtime = build_table(8), FailingRuntime(MemoryError)
     compactor = create_compactor(runtime, table)
     for _ in range(5):
         compactor.check_table()
         await asyncio.sleep(0)
-    assert (errors, runtime.call_count, len(table._segments)) == ([MemoryError], 1, 4)
+    assert (errors, runtime.call_count, len(table._segments)) == ([MemoryError], 1, 8)
     compactor.check_idle_table()
     await asyncio.sleep(0)
     assert len(table._segments) == 1
