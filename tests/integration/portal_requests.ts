@@ -13,6 +13,8 @@ await client.POST("/v1/query", { body: { vector } });
 await client.POST("/v1/query", { body: { like: id, filter, after: { distance: 1, id } } });
 const any_of = [filter, { "metadata/a/b": { exists: true } }];
 await client.POST("/v1/query", { body: { vector, filter: { any_of, source: { words: "sea ice" } } } });
+const counts = await client.POST("/v1/facets", { body: { vector, k: 1000, facets: ["publisher"] } });
+counts.data?.facets.publisher.map(({ value, count }) => [value, count + 1]);
 await client.POST("/v1/descriptors/batch", { params: { query: { topic_space: "portal" } }, body: { descriptors } });
 await client.POST("/v1/descriptors/delete", { body: { ids: [id] } });
 await client.DELETE("/v1/descriptors/{id}", { params: { path: { id } } });

@@ -13,7 +13,7 @@ from tests.support.faults.exchange import Exchange
 from topicring import AsyncClient, Client, PartialResultWarning
 from topicring.cli.query import run_query
 from topicring.oracle.distances import compute_distances
-from topicring.oracle.filters import matches_filter
+from topicring.oracle.filters import count_facet, matches_filter
 
 ROW_COUNT = 9000
 FILTERS = [
@@ -30,6 +30,7 @@ FILTERS = [
         ]
     },
 ]
+FACETS = ["source", "metadata.year", "metadata.tags", "metadata/about/en", "metadata.absent"]
 
 
 class Catalog:
@@ -55,6 +56,18 @@ class Catalog:
             if matches_filter(filter or {}, fields):
                 hits.setdefault(self.sources[row] if distinct else key, (distance, key))
         return list(hits.values())
+
+    def count_facets(self, vector, k, **options):
+        rows = {key: row for row, key in enumerate(self.ids)}
+        hit_rows = [rows[key] for _, key in self.find_hits(vector, k, **options)]
+        hits = [{"source": self.sources[row], "metadata": self.metadata[row]} for row in hit_rows]
+        return len(hits), {key: sorted(count_facet(key, hits), key=repr) for key in FACETS}
+
+
+def list_counts(answer):
+    assert not answer.partial
+    counts = {key: [(each.value, each.count) for each in answer.facets[key]] for key in FACETS}
+    return answer.total, {key: sorted(pairs, key=repr) for key, pairs in counts.items()}
 
 
 def list_ranks(answer):
@@ -91,6 +104,10 @@ async def check_async_client(client, catalog):
                 expected = catalog.find_hits(vector, 30, **options)
                 assert list_ranks(answer) == expected
                 assert list_ranks(await client.query(vector, 30, **options)) == expected
+        for k, options in ((4000, {}), (None, {"max_distance": 0.7}), (50, {"max_distance": 0.2})):
+            options["filter"] = conditions
+            answer = await client.count_facets(vectors[0], k, facets=FACETS, **options)
+            assert list_counts(answer) == catalog.count_facets(vectors[0], k, **options)
     # A change of metadata is visible at once, in a row that an index has excluded.
     catalog.metadata[500]["number"] = -1
     await client.register(catalog.vectors[500], catalog.sources[500], catalog.metadata[500])
@@ -120,6 +137,18 @@ def check_sync_client(url, catalog):
             assert all(searched.start <= hit.id < (searched.end or "g") for hit in answer.results)
             assert {(call.range, call.round) for call in answer.stats.calls} == {(searched, 1)}
         assert not client.query([0.5] * 4, 1000, max_ranges=3).partial
+        answer = client.count_facets(like=catalog.ids[0], k=10_000, facets=FACETS)
+        assert list_counts(answer) == catalog.count_facets(catalog.vectors[0], ROW_COUNT)
+        with pytest.warns(PartialResultWarning):
+            answer = client.count_facets([0.5] * 4, 10_000, facets=[], max_ranges=1)
+        assert answer.partial and answer.missing_ranges and 0 < answer.total < ROW_COUNT
+        for options in ({}, {"filter": FILTERS[1]}):
+            options["fields"] = ["year", "absent"]
+            for answer in (
+                client.query([0.5] * 4, **options),
+                *client.query_many([[0] * 4], **options),
+            ):
+                assert [list(hit.metadata) for hit in answer.results] == [["year"]] * 20
 
 
 async def check_http(session, url, catalog):
@@ -169,6 +198,14 @@ def check_command(url, catalog):
     assert [(float(row["distance"]), row["id"]) for row in rows] == expected != []
     assert {(row["source"][:3], row["title"]) for row in rows} == {("'=s", "'@SUM(1)")}
     assert json.loads(rows[0]["metadata"])["year"] == 2015
+    arguments = "--facet", "source", "--facet", "metadata.year", "-k", "2000", *filters
+    total, counts = catalog.count_facets([0.5] * 4, 2000, filter=conditions)
+    assert json.loads(run_command(*arguments, "--json"))["total"] == total
+    assert f"metadata.year    {total}  2015" in run_command(*arguments)
+    rows = list(csv.reader(io.StringIO(run_command(*arguments, "--csv"))))
+    expected_rows = [["source", f"'{value}", str(count)] for value, count in counts["source"]]
+    assert sorted(rows[1:-1]) == sorted(expected_rows)
+    assert "Results: 100." in run_command("--filter", "metadata/about/en=Sea-ice W7", "-k", "999")
     next_page = run_command(*filters, "--ids").split()[-2:]
     hits = json.loads(run_command(*filters, *next_page, "--json"))["results"]
     expected = catalog.find_hits([0.5] * 4, 40, conditions)[20:]

@@ -23,6 +23,7 @@ from topicring.model.errors import UnavailableError
 from topicring.model.keys import split_keys
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.model.status import PeerStatus
+from topicring.oracle.filters import get_value
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.routing.hedging import RetryBudget
 from topicring.runtime.environment import SystemRuntime
@@ -30,6 +31,13 @@ from topicring.runtime.overload import OverloadMonitor
 from topicring.runtime.tasks import TaskSet
 from topicring.server.http.server import HttpServer
 from topicring.transport.network import Traffic
+
+
+def encode_values(payload, fields):
+    """Return what a replica sends for facets that are not nested."""
+    descriptor = json.loads(payload)
+    keys = (".".join(json.loads(step[:-1]) for step in field if step) for field in fields)
+    return "\n".join(json.dumps(get_value(key, descriptor)) for key in keys).encode()
 
 
 class FakeCoordinator:
@@ -65,7 +73,7 @@ class FakeCoordinator:
         """Record the filter, which is tested on real peers, and apply only `is_distinct`."""
         assert ticket is not None
         self._record_call(timeout)
-        if is_batched or query.filter or query.is_distinct or query.after:
+        if (is_batched or query.filter or query.is_distinct or query.after) and not query.facets:
             self.filters.append(query.filter)
         vector, hits = np.frombuffer(query.vector, np.float32), {}
         for hit in sorted(
@@ -73,6 +81,10 @@ class FakeCoordinator:
             for key, row in self.rows.items()
         ):
             hits.setdefault(json.loads(hit[2])["source"] if query.is_distinct else hit[1], hit)
+        if query.facets:
+            hits = {
+                key: (*hit[:2], encode_values(hit[2], query.facets)) for key, hit in hits.items()
+            }
         return QueryAnswer(
             hits=list(hits.values())[: query.k],
             missing=self.missing,

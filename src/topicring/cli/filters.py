@@ -26,7 +26,7 @@ _SIGNS = "=<>!~^\u2260\u2264\u2265"
 _PADDING = r"\s\u200b\ufeff"
 _EQUALITY_PATTERN = re.compile(
     rf"""(?P<key> publisher | source
-            | metadata\. (?![{_PADDING}{_QUOTES}]) [^{_SIGNS}]+ (?<![{_PADDING}{_QUOTES}:*$|&]) )
+            | metadata[./] (?![{_PADDING}{_QUOTES}]) [^{_SIGNS}]+ (?<![{_PADDING}{_QUOTES}:*$|&]) )
         = (?![{_PADDING}{_QUOTES}{_SIGNS}]) (?P<value> .+ ) (?<![{_PADDING}])""",
     re.VERBOSE | re.DOTALL,
 )
@@ -56,7 +56,7 @@ _ADVICE = {
     r"=.*(\*|\.\+|\D%$)|=\S+\?$|=%|=/.*/$": (
         'there are no wildcards; write {"KEY": {"prefix": "a"}}'
     ),
-    r"=(null|none|nan)$": "a null or a missing field matches only not_in",
+    r"=(null|none|nan)$": 'for a null or a missing field, write {"KEY": {"exists": false}}',
     r"=(\+[\d.]+|-?\.\d+|-?\d+\.)$": f"write {NUMBER_FORMAT}",
     r"=\$\{?[a-z_]\w*\}?$": "a shell expands no variable in single quotation marks",
     rf"=.*[{_QUOTES}]$": "leave out the quotation mark",
@@ -171,7 +171,9 @@ def _suggest_form(text: str) -> str:
     sign = match[0] if (match := _OPERATOR_PATTERN.search(text)) else "="
     name, _, value = (part.strip().strip(_QUOTES) for part in text.partition(sign))
     key = name.lower()
-    if key not in ("publisher", "source"):
+    if name.startswith("metadata/"):
+        key = name
+    elif key not in ("publisher", "source"):
         key = "metadata." + re.sub(rf"(?i)^metadata\.[{_PADDING}{_QUOTES}]*", "", name)
     equality = f"{key}={value}"
     if not _EQUALITY_PATTERN.fullmatch(equality) or key.lower().startswith("metadata.metadata"):
@@ -200,6 +202,6 @@ def _format_filter(key: str, condition: Any) -> str:
 def _build_error(text: str, advice: str) -> click.BadParameter:
     message = f"{text!r}: {advice}"
     key, separator, value = text.partition("=")
-    if separator and re.match(r"(publisher|source)$|metadata\.", key):
+    if separator and re.match(r"(publisher|source)$|metadata[./]", key):
         message += f". For exactly this key and text, write {_format_filter(key, value)}"
     return click.BadParameter(message, param_hint="--filter")

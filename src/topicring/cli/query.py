@@ -22,7 +22,16 @@ from topicring.client.errors import PartialResultError
 from topicring.client.queries import Distinct
 from topicring.client.sync_client import Client
 from topicring.files.spreadsheet import escape_cell
-from topicring.model.api import DEFAULT_K, MAX_K, MAX_RANGES, Hit, QueryCall, QueryResponse
+from topicring.model.api import (
+    DEFAULT_K,
+    MAX_FACET_K,
+    MAX_K,
+    MAX_RANGES,
+    FacetResponse,
+    Hit,
+    QueryCall,
+    QueryResponse,
+)
 
 PARTIAL_EXIT_CODE = 3
 MAX_TITLE_LENGTH = 48
@@ -36,13 +45,18 @@ _FIELD_SAMPLE_COUNT = 100
 @click.option("--vector", help=VECTOR_HELP)
 @click.option("--text", help="Search in words. The exchange's encoder embeds them.")
 @click.option("--like", metavar="ID", help="Use the vector of the descriptor with this id.")
-@click.option("-k", "--k", type=click.IntRange(1, MAX_K), default=DEFAULT_K, help="Result count.")
+@click.option(
+    "-k",
+    "--k",
+    type=click.IntRange(1, MAX_FACET_K),
+    help=f"Result count: {DEFAULT_K} by default, and at most {MAX_K} without --facet.",
+)
 @click.option(
     "--filter",
     "filters",
     multiple=True,
     metavar="JSON|KEY=VALUE",
-    help="Conditions on publisher, source or metadata.NAME. Repeatable; all must hold.",
+    help="Conditions on publisher, source, metadata.NAME or metadata/A/B. Repeat to require all.",
 )
 @click.option("--distinct", type=click.Choice(["source"]), help="List each source once.")
 @click.option("--max-distance", type=click.FloatRange(0), help="Omit more distant results.")
@@ -59,6 +73,13 @@ _FIELD_SAMPLE_COUNT = 100
     metavar="KEY",
     help="Return only this top-level metadata key. Repeatable.",
 )
+@click.option(
+    "--facet",
+    "facets",
+    multiple=True,
+    metavar="KEY",
+    help="Count this filter key's values over the results, and list none of those. Repeatable.",
+)
 @click.option("--explain", is_flag=True, help="Show each call's peer, range, round and time.")
 @click.option("--csv", "as_csv", is_flag=True, help="Print CSV that is safe in a spreadsheet.")
 @click.option("--ids", "show_ids", is_flag=True, help="Show each result's id.")
@@ -70,13 +91,14 @@ def run_query(
     vector: str | None,
     text: str | None,
     like: str | None,
-    k: int,
+    k: int | None,
     filters: tuple[str, ...],
     distinct: Distinct | None,
     max_distance: float | None,
     after: str | None,
     max_ranges: int | None,
     fields: tuple[str, ...],
+    facets: tuple[str, ...],
     explain: bool,
     as_csv: bool,
     show_ids: bool,
@@ -93,6 +115,8 @@ def run_query(
       topicring query --like ID --distinct source --csv > similar.csv
       topicring query v0=0.9 --filter publisher=noaa --filter '{"metadata.year": {"gte": 2015}}'
       topicring query v0=0.9 --filter '{"metadata.at": {"gt": {"utc": "2024-03-01T12:00:00Z"}}}'
+      topicring query --text climate --filter '{"metadata.title": {"words": "ERA5"}}'
+      topicring query --text climate -k 1000 --facet metadata.licence --facet publisher
     """
     for argument in vector_arguments:
         if re.match(r"-[^\d.]", argument):
@@ -104,34 +128,39 @@ def run_query(
         raise click.UsageError("give at most one of --csv and --json")
     if as_csv and explain:
         raise click.UsageError("--explain needs the table or --json, and not --csv")
+    if facets and (distinct or after or fields or explain or show_ids):
+        raise click.UsageError(
+            "--facet excludes --distinct, --after, --fields, --explain and --ids"
+        )
+    if not facets and (k := k or DEFAULT_K) > MAX_K:
+        raise click.BadParameter(
+            f"{k} is not in the range 1<=x<={MAX_K}.", param_hint="'-k' / '--k'"
+        )
     conditions, position = parse_filters(filters), None if after is None else _parse_after(after)
     vector_text = vector_argument or vector
     values = parse_vector(vector_text, client) if vector_text else None
+    options: dict[str, Any] = {"like": like, "text": text, "filter": conditions or None}
+    options |= {"max_distance": max_distance, "max_ranges": max_ranges, "allow_partial": False}
+    answer: QueryResponse | FacetResponse
     try:
-        answer = client.query(
-            values,
-            k,
-            like=like,
-            text=text,
-            filter=conditions or None,
-            distinct=distinct,
-            max_distance=max_distance,
-            after=position,
-            max_ranges=max_ranges,
-            fields=fields or None,
-            explain=explain,
-            allow_partial=False,
-        )
+        if facets:
+            answer = client.count_facets(values, k, facets=facets, **options)
+        else:
+            options |= {"distinct": distinct, "after": position, "fields": fields or None}
+            answer = client.query(values, k or DEFAULT_K, explain=explain, **options)
     except PartialResultError as error:
         answer = error.answer
-    if not (answer.results or answer.partial):
-        values = values or answer.vector
-        may_match = functools.partial(_may_match, client, values, like)
+    is_empty = not (answer.total if isinstance(answer, FacetResponse) else answer.results)
+    if is_empty and not answer.partial:
+        topic: dict[str, Any] = {"vector": values, "like": like, "text": text}
+        may_match = functools.partial(_may_match, client, topic)
         check_literal_values(filters, may_match)
-        sample_fields = functools.cache(lambda: _sample_fields(client, values, like))
+        sample_fields = functools.cache(lambda: _sample_fields(client, topic))
         check_field_names(filters, sample_fields, may_match)
     if as_json:
         print_json(answer)
+    elif isinstance(answer, FacetResponse):
+        _print_facets(answer, as_csv)
     elif as_csv:
         click.echo(_format_csv(answer.results).encode(), nl=False)
     else:
@@ -150,21 +179,19 @@ def run_query(
         raise click.exceptions.Exit(PARTIAL_EXIT_CODE)
 
 
-def _may_match(
-    client: Client, vector: list[float] | None, like: str | None, conditions: dict[str, Any]
-) -> bool:
+def _may_match(client: Client, topic: dict[str, Any], conditions: dict[str, Any]) -> bool:
     """Return False if it is certain that no descriptor satisfies `conditions`."""
     try:
-        answer = client.query(vector, 1, like=like, filter=conditions, allow_partial=False)
+        answer = client.query(**topic, k=1, filter=conditions, allow_partial=False)
     except PartialResultError:
         return True
     return bool(answer.results)
 
 
-def _sample_fields(client: Client, vector: list[float] | None, like: str | None) -> set[str]:
+def _sample_fields(client: Client, topic: dict[str, Any]) -> set[str]:
     """Return the metadata fields of the nearest descriptors."""
     try:
-        answer = client.query(vector, _FIELD_SAMPLE_COUNT, like=like, allow_partial=False)
+        answer = client.query(**topic, k=_FIELD_SAMPLE_COUNT, allow_partial=False)
     except PartialResultError as error:
         answer = error.answer
     return {name for hit in answer.results for name in hit.metadata}
@@ -191,6 +218,27 @@ def _format_csv(hits: list[Hit]) -> str:
         cells = escape_cell(hit.source), title and escape_cell(title), json.dumps(hit.metadata)
         writer.writerow((hit.distance, hit.id, hit.publisher, *cells))
     return output.getvalue()
+
+
+def _print_facets(answer: FacetResponse, as_csv: bool) -> None:
+    rows = [
+        (name, each.value if isinstance(each.value, str) else json.dumps(each.value), each.count)
+        for name, counts in answer.facets.items()
+        for each in counts
+    ]
+    if as_csv:
+        output = io.StringIO("facet,value,count\n")
+        output.seek(0, io.SEEK_END)
+        writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC, lineterminator="\n")
+        for name, value, count in rows:
+            writer.writerow((name, value and escape_cell(escape_text(value)), count))
+        click.echo(output.getvalue().encode(), nl=False)
+        return
+    if rows:
+        cells = [(name, str(count), value) for name, value, count in rows]
+        print_table(["Facet", "Count", "Value"], cells, ("Count",))
+        print_line()
+    print_line(f"Results: {answer.total}.")
 
 
 def print_answer(answer: QueryResponse, show_ids: bool = False) -> None:

@@ -83,6 +83,7 @@ class AsyncClient(BaseClient):
 
     query = _wrap_procedure(Client.query)
     query_many = _wrap_procedure(Client.query_many)
+    count_facets = _wrap_procedure(Client.count_facets)
     register = _wrap_procedure(Client.register)
     register_many = _wrap_batches(Client.register_many)
     delete = _wrap_procedure(Client.delete)

@@ -1,6 +1,8 @@
 """The exceptions and the warning that only a client produces."""
 
-from topicring.model.api import KeyRange, QueryResponse
+from typing import Any
+
+from topicring.model.api import FacetResponse, KeyRange, QueryResponse
 from topicring.model.errors import TopicringError
 
 
@@ -13,9 +15,9 @@ class PartialResultError(TopicringError):
 
     code = "partial_result"
 
-    def __init__(self, answer: QueryResponse) -> None:
+    def __init__(self, answer: QueryResponse | FacetResponse) -> None:
         super().__init__(answer)
-        self.answer = answer
+        self.answer: Any = answer  # Of the type that the method returns.
 
     def __str__(self) -> str:
         return (

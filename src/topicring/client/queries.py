@@ -76,10 +76,34 @@ def build_request(
         )
     filter_object = copy_filter(conditions)
     options = explain, filter_object, distinct, max_distance, position
-    if isinstance(fields, str | bytes) or not isinstance(fields, Iterable | None):
-        raise InvalidRequestError(f"fields must be a list of keys, got {reprlib.repr(fields)}")
-    names = None if fields is None else list(fields)
+    names = None if fields is None else _list_names(fields, "fields")
     return api.QueryRequest(None, None, k, *options, max_ranges=max_ranges, fields=names)
+
+
+def _list_names(names: Iterable[str], parameter: str) -> list[str]:
+    if isinstance(names, str | bytes) or not isinstance(names, Iterable):
+        raise InvalidRequestError(f"{parameter} must be a list of keys, got {reprlib.repr(names)}")
+    return list(names)
+
+
+def count_facets(
+    session: Session,
+    facets: Iterable[str],
+    k: int | None,
+    max_distance: float | None,
+    query: api.QueryRequest,
+    timeout: float | None,
+) -> Procedure[api.FacetResponse]:
+    """`query` has the topic and the other options. Unlike its default, infinity counts all."""
+    if isinstance(max_distance, numbers.Real) and not math.isfinite(max_distance):
+        max_distance = sys.float_info.max if max_distance == math.inf else -1.0  # It is refused.
+    topic, options = (query.vector, query.like, query.text), (query.filter, query.max_ranges)
+    request = api.FacetRequest(_list_names(facets, "facets"), *topic, k, max_distance, *options)
+    call, body = RequestAttempts(session, timeout), encode_body(request)
+    answer = yield from call.send_request("POST", "/v1/facets", body, api.FacetResponse)
+    if answer.partial and query.max_ranges is None:
+        call.avoid_peer()
+    return answer
 
 
 def query_nearest(
@@ -195,7 +219,9 @@ def _send_batch(
     return [answers[row] for row in requests]
 
 
-def check_answers(answers: Iterable[api.QueryResponse], allow_partial: bool) -> None:
+def check_answers(
+    answers: Iterable[api.QueryResponse | api.FacetResponse], allow_partial: bool
+) -> None:
     """Raise, or warn once, for the first partial answer."""
     for answer in answers:
         if answer.partial:

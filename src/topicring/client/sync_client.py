@@ -20,7 +20,7 @@ from topicring.client.base import (
     get_result_type,
 )
 from topicring.client.effects import BlockingJob, HttpRequest, Procedure, Reply
-from topicring.client.encoding import Metadata, Vector, convert_descriptor
+from topicring.client.encoding import Metadata, Vector, convert_descriptor, convert_vector
 from topicring.client.sync_transport import SyncTransport
 from topicring.client.text_registration import register_text
 from topicring.client.threads import run_concurrently
@@ -154,6 +154,34 @@ class Client(BaseClient):
         answers = yield from queries.query_many(self._session, vectors, request, timeout, texts)
         queries.check_answers(answers, allow_partial)
         return answers
+
+    @_wrap_procedure
+    def count_facets(
+        self,
+        vector: Vector | None = None,
+        k: int | None = None,
+        *,
+        facets: Iterable[str],
+        like: str | None = None,
+        text: str | None = None,
+        filter: queries.Filter | None = None,
+        max_distance: float | None = None,
+        max_ranges: int | None = None,
+        allow_partial: bool = True,
+        timeout: float | None = None,
+    ) -> Procedure[api.FacetResponse]:
+        """Count the values of the filter keys `facets` over the results of such a `query`.
+
+        `k` may be up to 10,000. With `max_distance` and no `k`, all within that distance count.
+        """
+        request = queries.build_request(1, False, filter, None, None, max_ranges=max_ranges)
+        request.vector, request.like = None if vector is None else convert_vector(vector), like
+        request.text = None if text is None else validate_text(text)
+        answer = yield from queries.count_facets(
+            self._session, facets, k, max_distance, request, timeout
+        )
+        queries.check_answers([answer], allow_partial)
+        return answer
 
     @_wrap_procedure
     def register(

@@ -12,7 +12,11 @@ from msgspec.structs import replace
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.fair_queue import Flow
 from topicring.coordinator.fanout import MAX_STALL_DELAY, MAX_UNANSWERED_RANGES, Attempt, Fanout
-from topicring.coordinator.filtered_search import FilteredSearchPlan, SlotClaim
+from topicring.coordinator.filtered_search import (
+    FilteredSearchPlan,
+    SlotClaim,
+    build_select_request,
+)
 from topicring.coordinator.search import QueryAnswer, find_busy_intervals
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
@@ -131,9 +135,9 @@ class _RoundPlan:
     def build_request(
         self, interval: Interval, record: RangeRecord, timeout: float
     ) -> ClientSelectRequest:
-        target, version = self.targets[interval], (record.generation, record.configuration_index)
-        return ClientSelectRequest(
-            interval, target.queries, target.filters, version, timeout, False, self._client_id
+        target = self.targets[interval]
+        return build_select_request(
+            interval, target.queries, target.filters, record, timeout, self._client_id
         )
 
     def accept_reply(self, interval: Interval, reply: SelectReply) -> None:

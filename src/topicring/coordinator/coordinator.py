@@ -82,7 +82,7 @@ class Coordinator:
     ) -> Fanout[Any, Any]:
         """Like `query`, without a task or a future. See `Fanout.start` for `callback`."""
         context = self._context
-        if query.filter or query.is_distinct or query.after:
+        if query.filter or query.is_distinct or query.after or query.facets:
             claim = SlotClaim(context, ticket.flow if ticket else Flow(), timeout)
             return FilteredSearchPlan(context, query, claim).start(timeout, callback)
         return create_plan(context, query).start(timeout, callback)

@@ -1,4 +1,4 @@
-"""What a search adds if rows can fail to qualify: for a filter, `distinct` or `after`.
+"""What a search adds if rows can fail to qualify: for a filter, `distinct` or `after`. Facets too.
 
 Its radius is neither predicted nor recorded, because the options change it. It is *wide* while it
 lacks k hits and needs WIDE_RANGE_COUNT ranges at once. Admission cannot tell how selective a filter
@@ -8,6 +8,8 @@ is, so a wide round waits for one of its client's slots.
 from collections.abc import Callable, Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.fair_queue import Flow
 from topicring.coordinator.fanout import Fanout
@@ -15,7 +17,8 @@ from topicring.coordinator.search import AnswerCallback, SearchPlan
 from topicring.curve.interval import Interval
 from topicring.model.descriptor import get_source_field
 from topicring.model.errors import InvalidRequestError, OverloadedError
-from topicring.model.query import ClientQuery
+from topicring.model.filters import Filter
+from topicring.model.query import ClientQuery, Query
 from topicring.model.ring import RangeRecord, get_live_members
 from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.replica_messages import (
@@ -60,21 +63,40 @@ class SlotClaim:
         self.resume_search()
 
 
+def build_select_request(
+    interval: Interval,
+    queries: list[tuple[Query, int]],
+    filters: dict[int, Filter],
+    record: RangeRecord,
+    timeout: float,
+    client_id: int,
+) -> ClientSelectRequest:
+    """A member of release 0.5 returns whole payloads, so the entry peer applies `fields` too."""
+    has_fields = any(query.fields is not None for query, _ in queries)
+    if has_fields and record.protocol_version < PROTOCOL_VERSION_6:
+        queries = [(replace(query, fields=None), number) for query, number in queries]
+    version = record.generation, record.configuration_index
+    return ClientSelectRequest(interval, queries, filters, version, timeout, False, client_id)
+
+
 class FilteredSearchPlan(SearchPlan):
     method = SELECT_OR_SKIP
     widening_factor = WIDE_RANGE_COUNT
 
     def __init__(self, context: CoordinatorContext, query: ClientQuery, claim: SlotClaim) -> None:
-        super().__init__(context, query)
+        super().__init__(context, query, may_narrow=bool(query.facets))
         self.is_withheld = False  # The last `select_batch` lacked a slot.
         self.request_count = 0
         self._claim = claim
-        self._needs_version_6 = any(clause.needs_version_6 for clause in query.filter)
+        has_newer_clause = any(clause.needs_version_6 for clause in query.filter)
+        self._needs_version_6 = has_newer_clause or bool(query.facets)
         self._needed_count = self._last_batch_size = 0
 
     def start(self, timeout: float, callback: AnswerCallback) -> Fanout[Any, Any]:
         context, self._callback = self._context, callback
-        self._fanout = fanout = Fanout(context, self, context.filtered_search_hedge_delay, timeout)
+        is_long = bool(self.query.facets)
+        delay = context.batch_hedge_delay if is_long else context.filtered_search_hedge_delay
+        self._fanout = fanout = Fanout(context, self, delay, timeout)
         fanout.attempts = [] if self.query.is_explained else None
         self._claim.resume_search, fanout.on_close = fanout.resume_plan, self._release_claim
         return fanout.start(self._finish_search)
@@ -108,10 +130,9 @@ class FilteredSearchPlan(SearchPlan):
         return batch
 
     def build_request(self, interval: Interval, record: RangeRecord, timeout: float) -> Any:
-        query, version = self.query, (record.generation, record.configuration_index)
+        query, client_id = self.query, self._claim.client_id
         queries, filters = [(query.build_replica_query(self.radius), 0)], {0: query.filter}
-        client_id = self._claim.client_id
-        return ClientSelectRequest(interval, queries, filters, version, timeout, False, client_id)
+        return build_select_request(interval, queries, filters, record, timeout, client_id)
 
     def accept_reply(self, interval: Interval, reply: SelectReply) -> None:
         if len(reply.hits) != 1:
@@ -147,7 +168,6 @@ class FilteredSearchPlan(SearchPlan):
             for member in get_live_members(route.record) if route else ():
                 if member.peer.version < PROTOCOL_VERSION_6:
                     raise InvalidRequestError(
-                        "filter has a time bound, words, exists, any_of or a nested key, which "
-                        "needs release 0.6 on every member of the searched ranges; upgrade "
-                        f"{member.peer.name}"
+                        "facets, time bounds, words, exists, any_of and nested keys need release "
+                        f"0.6 on every member of the searched ranges; upgrade {member.peer.name}"
                     )

@@ -18,6 +18,7 @@ from topicring.curve.interval_set import IntervalSet
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError
 from topicring.model.query import ClientQuery
 from topicring.model.ring import RangeRecord
+from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.method import Method
 from topicring.protocol.replica_messages import (
     SEARCH,
@@ -118,7 +119,7 @@ class SearchPlan(Coverage):
         return batch
 
     def build_request(self, interval: Interval, record: RangeRecord, timeout: float) -> Any:
-        return SearchRequest(
+        request = SearchRequest(
             self.vector,
             self.query.k,
             self.radius,
@@ -128,6 +129,9 @@ class SearchPlan(Coverage):
             record.configuration_index,
             timeout,
         )
+        if self.query.fields is not None and record.protocol_version >= PROTOCOL_VERSION_6:
+            request.fields = self.query.fields
+        return request
 
     def accept_reply(self, interval: Interval, reply: Any) -> None:
         if reply.interval is not None or reply.records:

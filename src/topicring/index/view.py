@@ -25,7 +25,7 @@ from topicring.index.search.searcher import BEFORE_ALL_ROWS, HIT_DTYPE, Searcher
 from topicring.index.search.wide_searcher import WideSearch, WideSearcher
 from topicring.index.segment import Segment, are_vectors_cold
 from topicring.model.api import MAX_FACET_HITS, MAX_K, MAX_RESULT_BYTES
-from topicring.model.descriptor import get_source_field, select_metadata
+from topicring.model.descriptor import get_source_field, select_fields
 from topicring.model.filters import Filter
 from topicring.model.query import UNSENT_VALUES, Query
 from topicring.protocol.replica_messages import HITS_DECODER, RawHit
@@ -140,16 +140,16 @@ class TableView:
             )
             if query.is_plain:
                 radius = hits.item(-1)[0] if len(hits) == k else query.radius
-                return FilteredHits(self._read_hits(page, may_block), radius)
+                return self._build_result(query, self._read_hits(page, may_block), radius)
             for start in range(0, len(page), part_bytes):
                 part = page[start : start + part_bytes]
                 self.work += matches.add_hits(
                     self._read_hits(part, may_block), len(part) // _HIT_BYTES
                 )
                 if len(matches.hits) == k:
-                    return FilteredHits(msgspec.msgpack.encode(matches.hits), matches.hits[-1][0])
+                    return self._build_result(query, matches.encode_hits(), matches.hits[-1][0])
             if len(hits) < page_rows:
-                return FilteredHits(msgspec.msgpack.encode(matches.hits), query.radius)
+                return self._build_result(query, matches.encode_hits(), query.radius)
             distance, segment, row = hits.item(-1)
             after = distance, self._segments[segment].get_key(row)
             tested_count, match_count = tested_count + len(hits), len(matches.hits)
@@ -192,8 +192,17 @@ class TableView:
             after = query.after or BEFORE_ALL_ROWS
             search = WideSearch(*scope, query.vector, query.k, query.radius, interval, after)
             searches.append(PendingSearch(search, self._segments, self._columns))
-        pairs = zip(run_searches(searches), searches, strict=True)
-        return [FilteredHits(encoded, pending.search.radius) for encoded, pending in pairs]
+        results = zip(shared, run_searches(searches), searches, strict=True)
+        return [
+            self._build_result(query, hits, each.search.radius) for query, hits, each in results
+        ]
+
+    def _build_result(self, query: Query, encoded_hits: bytes, radius: float) -> FilteredHits:
+        if query.fields is not None:
+            hits = select_fields(HITS_DECODER.decode(encoded_hits), query.fields)
+            encoded_hits = msgspec.msgpack.encode(hits)
+            self.work += _PROJECTION_WORK * len(hits)
+        return FilteredHits(encoded_hits, radius)
 
     def _create_searcher(self) -> Searcher | WideSearcher:
         if self._is_wide:
@@ -256,7 +265,7 @@ class TableView:
 
 
 class _Matches:
-    """The first `k` hits that qualify for a query, with the payloads that it asks for."""
+    """The first `k` hits that qualify for a query, with their payloads or their facets' values."""
 
     def __init__(self, query: Query) -> None:
         self.hits: list[RawHit] = []
@@ -281,13 +290,12 @@ class _Matches:
             self.hits += [
                 (*hits[index][:2], self._limit_values(values[index])) for index in indices
             ]
-        elif query.fields is not None:
-            names = frozenset(query.fields)
-            self.hits += [(*hits[i][:2], select_metadata(hits[i][2], names)) for i in indices]
-        else:
-            self.hits += [hits[index] for index in indices]
-            return work
-        return work + _PROJECTION_WORK * len(indices)
+            return work + _PROJECTION_WORK * len(indices)
+        self.hits += [hits[index] for index in indices]
+        return work
+
+    def encode_hits(self) -> bytes:
+        return msgspec.msgpack.encode(self.hits)
 
     def _add_source(self, payload: bytes) -> bool:
         source_count = len(self._sources)

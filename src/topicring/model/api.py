@@ -42,53 +42,6 @@ MAX_TIMEOUT = 300.0
 
 
 Conditions = dict[str, Any]
-_VALUE_SCHEMA = {"type": ["string", "number", "boolean"]}
-_BOUND_KINDS = {
-    "utc": "An RFC 3339 time. It is compared, as an instant, with stored RFC 3339 times.",
-    "time": "An ISO 8601 date or time, compared with stored ones. The default offset is UTC.",
-    "text": "Any text. It is compared by code point, even if it looks like a date or a number.",
-}
-_BOUND_SCHEMA = {
-    "anyOf": [
-        {"type": ["string", "number"]},
-        *(
-            {
-                "type": "object",
-                "properties": {kind: {"type": "string", "description": description}},
-                "required": [kind],
-                "additionalProperties": False,
-            }
-            for kind, description in _BOUND_KINDS.items()
-        ),
-    ]
-}
-_OPERATORS_SCHEMA = {
-    "type": "object",
-    "properties": {
-        **{name: {"type": "array", "items": _VALUE_SCHEMA} for name in ("in", "not_in")},
-        **dict.fromkeys(("gt", "gte", "lt", "lte"), _BOUND_SCHEMA),
-        "prefix": {"type": "string"},
-        "words": {"type": "string", "description": "The text has all these words, in any case."},
-        "exists": {"type": "boolean", "description": "The field is present and not null."},
-    },
-    "minProperties": 1,
-    "additionalProperties": False,
-}
-FILTER_KEY_PATTERN = r"^(publisher$|source$|metadata[./])"
-_ANY_OF_SCHEMA = {
-    "type": "array",
-    "description": "Only for the key any_of: filters, of which one must hold.",
-    "items": {"type": "object", "additionalProperties": True},
-}
-# Only a description: `model.filters` validates, so that its errors can name the condition.
-_FILTER_SCHEMA = Meta(
-    description="Conditions that must all hold. A plain value means equality. A key is publisher, "
-    "source, metadata.NAME, a JSON Pointer such as metadata/a/b, or any_of.",
-    extra_json_schema={
-        "propertyNames": {"pattern": f"{FILTER_KEY_PATTERN}|^any_of$"},
-        "additionalProperties": {"anyOf": [_VALUE_SCHEMA, _OPERATORS_SCHEMA, _ANY_OF_SCHEMA]},
-    },
-)
 _FIELDS_SCHEMA = Meta(
     description="The top-level metadata keys to return. All by default.", max_length=MAX_FIELD_COUNT
 )
@@ -108,7 +61,7 @@ class QueryRequest(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=Fa
     like: str | None = None
     k: Annotated[int, Meta(ge=1, le=MAX_K)] = DEFAULT_K
     explain: bool = False
-    filter: Annotated[Conditions, _FILTER_SCHEMA] | None = None
+    filter: Conditions | None = None
     distinct: Literal["source"] | None = None
     max_distance: Annotated[float, Meta(ge=0)] | None = None
     after: Position | None = None
@@ -119,6 +72,22 @@ class QueryRequest(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=Fa
     def has_options(self) -> bool:
         has_limit = self.max_distance is not None or self.max_ranges is not None
         return has_limit or bool(self.filter or self.distinct or self.after)
+
+
+class FacetRequest(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
+    """Counts over the results of a query. With `max_distance` and no `k`, over all within it.
+
+    Each of `facets` is a key as in a filter. Without `k` and `max_distance`, `k` is 20.
+    """
+
+    facets: Annotated[list[str], Meta(max_length=MAX_FACET_COUNT)]
+    vector: list[float] | None = None
+    like: str | None = None
+    text: str | None = None
+    k: Annotated[int, Meta(ge=1, le=MAX_FACET_K)] | None = None
+    max_distance: Annotated[float, Meta(ge=0)] | None = None
+    filter: Conditions | None = None
+    max_ranges: Annotated[int, Meta(ge=1, le=MAX_RANGES)] | None = None
 
 
 class BatchQueryRequest(Struct, forbid_unknown_fields=True):
@@ -216,6 +185,25 @@ class QueryResponse(Struct, frozen=True, omit_defaults=True):
     missing_ranges: list[KeyRange]
     stats: QueryStats
     vector: list[float] | None = None
+
+
+class FacetCount(Struct, frozen=True, gc=False):
+    """How many of the results have `value`, alone or in a list."""
+
+    value: Any
+    count: int
+
+
+class FacetResponse(Struct, frozen=True):
+    """Every value of each facet, most frequent first, over `total` results.
+
+    If `partial`, `missing_ranges` may hold descriptors that belong to the results.
+    """
+
+    total: int
+    facets: dict[str, list[FacetCount]]
+    partial: bool
+    missing_ranges: list[KeyRange]
 
 
 class BatchQueryResponse(Struct, frozen=True):

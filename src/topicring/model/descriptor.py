@@ -9,7 +9,7 @@ import itertools
 import re
 import reprlib
 import struct
-from collections.abc import Container, Sequence
+from collections.abc import Iterable, Sequence
 from decimal import Context, Decimal
 
 import msgspec
@@ -196,11 +196,16 @@ def get_source_field(payload: bytes) -> bytes:
     return payload[payload.index(b",") : payload.index(b',"metadata":')]
 
 
-def select_metadata(data: bytes, names: Container[str]) -> bytes:
-    """Return the payload with only those top-level metadata keys. A value keeps its stored text."""
-    payload = _PAYLOAD_DECODER.decode(data)
-    payload.metadata = {name: text for name, text in payload.metadata.items() if name in names}
-    return msgspec.json.encode(payload)
+def select_fields(
+    hits: Iterable[tuple[float, bytes, bytes]], fields: Iterable[str]
+) -> list[tuple[float, bytes, bytes]]:
+    """Return `hits` with only those top-level metadata keys. A value keeps its stored text."""
+    names, selected = set(fields), []
+    for distance, key, data in hits:
+        payload = _PAYLOAD_DECODER.decode(data)
+        payload.metadata = {name: text for name, text in payload.metadata.items() if name in names}
+        selected.append((distance, key, msgspec.json.encode(payload)))
+    return selected
 
 
 def encode_source_field(source: str) -> bytes:

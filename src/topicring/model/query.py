@@ -30,8 +30,8 @@ class Query(
 
     @property
     def is_plain(self) -> bool:
-        """Whether a replica needs to look into no payload."""
-        return not (self.filter or self.is_distinct or self.facets) and self.fields is None
+        """Whether its hits are the nearest rows, with their own payloads or `fields`."""
+        return not (self.filter or self.is_distinct or self.facets)
 
 
 class ClientQuery(Query, frozen=True, kw_only=True, gc=False):

@@ -1,14 +1,16 @@
-"""Filters as docs/http-api.md defines them, on decoded JSON.
+"""Filters and facets as docs/http-api.md defines them, on decoded JSON.
 
 Decode it with `parse_float=Decimal`. A float stands for its shortest digits, as JSON encodes it.
 """
 
 import datetime
 import itertools
+import json
 import operator
 import re
 import unicodedata
-from collections.abc import Callable, Mapping
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
 from decimal import Decimal
 from typing import Any
 
@@ -51,6 +53,28 @@ def matches_filter(conditions: Mapping[str, Any], descriptor: Mapping[str, Any])
         ):
             return False
     return True
+
+
+def count_facet(key: str, descriptors: Iterable[Mapping[str, Any]]) -> list[tuple[Any, int]]:
+    """Return each value of `key`, with the number of descriptors that have it, in any order."""
+    counts: Counter[tuple[bool, Any]] = Counter()
+    values: dict[tuple[bool, Any], Any] = {}
+    for descriptor in descriptors:
+        value = get_value(key, descriptor)
+        elements = {
+            _identify_value(element): element
+            for element in (value if isinstance(value, list) else [value])
+            if element is not None
+        }
+        counts.update(elements.keys())
+        values |= elements
+    return [(values[identity], count) for identity, count in counts.items()]
+
+
+def _identify_value(value: Any) -> tuple[bool, Any]:
+    if isinstance(value, dict | list):
+        return True, json.dumps(value, sort_keys=True, default=str)
+    return isinstance(value, bool), Decimal(repr(value)) if isinstance(value, float) else value
 
 
 def get_value(key: str, descriptor: Mapping[str, Any]) -> Any:

@@ -35,7 +35,9 @@ class LeaseClaim(msgspec.Struct, array_like=True, gc=False):
     reading: ClockReading | None  # The replica's, from after the request arrived.
 
 
-class SearchRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
+class SearchRequest(
+    msgspec.Struct, array_like=True, omit_defaults=True, gc=False, forbid_unknown_fields=True
+):
     vector: bytes  # Canonical little-endian float32.
     k: int
     radius: float  # In the metric's distance, inclusive; infinite if unknown.
@@ -47,6 +49,7 @@ class SearchRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fi
     configuration_index: int
     timeout: float
     is_quorum_read: bool = False  # The replica must not use its lease.
+    fields: tuple[str, ...] | None = None  # As in a `Query`. From protocol version 6 on.
 
     @property
     def interval(self) -> Interval:

@@ -63,7 +63,7 @@ from topicring.replica.reads.freshness import (
 from topicring.replica.reads.landmarks import LandmarkBuilder
 from topicring.replica.reads.publishers import PublisherCounter
 from topicring.replica.reads.scans import scan_table
-from topicring.replica.reads.search import attempt_search
+from topicring.replica.reads.search import attempt_search, restrict_reply
 from topicring.replica.reads.wide_search import WideSearchService
 from topicring.replica.replica import Replica
 from topicring.replica.space import REPORT_LOW_SPACE, REPORT_SPARE_BYTES
@@ -130,8 +130,11 @@ class ReplicaService:
         return Redirect(self._range_map.get_records(interval))
 
     def _handle_search(
-        self, request: SearchRequest, _: Sender
+        self, request: SearchRequest, sender: Sender
     ) -> SearchReply | Redirect | Awaitable[SearchReply | Redirect]:
+        if (fields := request.fields) is not None:
+            request.fields = None
+            return restrict_reply(self._handle_search(request, sender), fields)
         replica = self.replica
         if replica is None:
             return self._redirect_to_owners(request.interval)

@@ -91,7 +91,7 @@ def test_refusal_suggests_a_filter_that_finds_the_row(rows, text):
         ("no wildcards", ["x=CC.+", "x=CC*", "x=*", "x=CC%", "x=/CC/", "x=CC?"]),
         ("decimal point", ["n=2,015", "n=2 015", "n=-1,5", "n=+2015", "n=.5", "n>=10 000"]),
         ("2020-06-01", ["at=01/03/2026", "at=1.3.2026", "at=2026-3-1", "at>=March 1, 2026"]),
-        ("not_in", ["x=null"]),
+        ("exists", ["x=null"]),
         ("NAME=VALUE", ["x=", "=CC0", "metadata.x=CC0", "n+=1"]),
     ],
 )

@@ -180,6 +180,7 @@ def test_stalled_upload_times_out(server, open_socket, monkeypatch):
 def test_full_budget_evicts_only_old_transfers(
     server, open_socket, monkeypatch, min_eviction_age, expected_status
 ):
+    assert server.openapi  # The harness fetches it once, and it is a large body itself.
     is_full = threading.Event()
     reserve_bytes = bodies.TransferBudget.reserve_bytes
 

@@ -6,6 +6,7 @@ import random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.support.reference_table import ReferenceTable
 from tests.support.segment_files import RecordingStore
@@ -15,11 +16,11 @@ from topicring.index.field_terms import MAX_ENTRY_BYTES
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.errors import InvalidRequestError, TooLargeError
-from topicring.model.filters import compile_filter
+from topicring.model.filters import compile_filter, parse_field
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.query import Query
-from topicring.oracle.filters import matches_filter
+from topicring.oracle.filters import get_value, matches_filter
 from topicring.protocol.replica_messages import HITS_DECODER
 
 NUMBERS = [0, -0.0, 1, 1.0, -1, 10, 100, 0.1, 0.05, -0.12, -0.125, -0.1, 1.5, 2015, 2015.5, 1e-7]
@@ -183,6 +184,25 @@ def test_random_options_on_wide_vectors(metric):
         view.work += 1 << 40  # Masks are due.
         assert [view.search(query, KEY_SPACE) for query in queries] == results
     assert max(result_counts) > 1
+
+
+def test_random_facets_and_fields():
+    rng, manifest = random.Random(1), Manifest(exchange_id="test", dimensions=2)
+    table, reference = tables = DescriptorTable(manifest), ReferenceTable(manifest)
+    upsert_rows(rng, manifest, tables, 400)
+    for _ in range(60):
+        query, interval, expected = draw_query(rng, reference)
+        descriptors = [json.loads(hit[2]) for hit in expected]
+        keys = ["source", "metadata.", *(f"metadata/{each}" for each in rng.sample(POINTERS, 3))]
+        facets = tuple(parse_field(key, "facet") for key in keys)
+        hits = decode_hits(table.freeze_view().search(replace(query, facets=facets), interval))
+        values = [[json.loads(line or b"null") for line in hit[2].split(b"\n")] for hit in hits]
+        assert values == [[get_value(key, each) for key in keys] for each in descriptors]
+        hits = decode_hits(table.freeze_view().search(replace(query, fields=("x",)), interval))
+        assert [json.loads(hit[2]) for hit in hits] == [
+            each | {"metadata": {name: v for name, v in each["metadata"].items() if name == "x"}}
+            for each in descriptors
+        ]
 
 
 def count_indexed_hits(table, conditions):

@@ -2,9 +2,11 @@
 
 import functools
 import operator
+from collections.abc import Awaitable
 
 from topicring.curve.interval import Interval
 from topicring.index.hits import PendingHits
+from topicring.model.descriptor import select_fields
 from topicring.model.ring import RangeRecord
 from topicring.protocol.replica_messages import RawHit, Redirect, SearchReply, SearchRequest
 from topicring.replica.reads.cold import ColdReply
@@ -46,6 +48,28 @@ def attempt_search(
     if isinstance(result, list):
         return SearchReply(answered, result, records)
     return ColdReply(functools.partial(_load_reply, answered, result, records))
+
+
+def restrict_reply(
+    result: SearchReply | Redirect | Awaitable[SearchReply | Redirect], fields: tuple[str, ...]
+) -> SearchReply | Redirect | Awaitable[SearchReply | Redirect]:
+    """Return the result of a search, with only `fields` in each hit's metadata."""
+
+    def restrict(reply: SearchReply | Redirect) -> SearchReply | Redirect:
+        if isinstance(reply, SearchReply):
+            reply.hits = select_fields(reply.hits, fields)
+        return reply
+
+    async def await_and_restrict(
+        reply: Awaitable[SearchReply | Redirect],
+    ) -> SearchReply | Redirect:
+        return restrict(await reply)
+
+    return (
+        restrict(result)
+        if isinstance(result, SearchReply | Redirect)
+        else await_and_restrict(result)
+    )
 
 
 def find_scope(

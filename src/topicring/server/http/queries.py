@@ -15,9 +15,9 @@ from topicring.coordinator.search import QueryAnswer
 from topicring.model import api
 from topicring.model.api import describe_interval
 from topicring.model.batch import DescriptorBatch
-from topicring.model.descriptor import parse_id
+from topicring.model.descriptor import parse_id, select_fields
 from topicring.model.errors import InvalidRequestError, TooLargeError, TopicringError
-from topicring.model.filters import MAX_FILTER_BYTES, Filter, compile_filter
+from topicring.model.filters import MAX_FILTER_BYTES, Filter, compile_filter, parse_field
 from topicring.model.json_text import check_unique_keys, parse_exact_number
 from topicring.model.manifest import Manifest
 from topicring.model.query import ClientQuery
@@ -25,12 +25,12 @@ from topicring.model.vectors import encode_vector
 from topicring.runtime.tasks import cancel_tasks, gather_results
 from topicring.server.http.bodies import Body
 from topicring.server.http.decoding import BatchDecoder, decode_body
+from topicring.server.http.facets import encode_facets
 from topicring.server.http.responses import (
     Response,
     describe_error,
     encode_json,
     encode_query_response,
-    select_fields,
 )
 from topicring.server.http.routing import CallFinisher, Operation, RoutedRequest
 from topicring.server.metrics import Metrics
@@ -41,6 +41,7 @@ from topicring.server.text_embedding import TextEmbedder
 OPTION_COST = 1_000
 WIDENING_COST = 5_000
 BATCH_QUERY_COST = 100
+FACET_HIT_COST = 10
 TEXT_COST = 5_000  # Of a few words. It rises until the model's limit of tokens.
 MAX_TEXT_COST = 50_000
 TEXT_COST_PER_BYTE = 40
@@ -58,6 +59,7 @@ LOOKUP_WAIT_SHARE = 1 / 8
 ENCODER_LOAD_TIMEOUT = 60.0
 
 _QUERY_DECODER = msgspec.json.Decoder(api.QueryRequest, float_hook=parse_exact_number)
+_FACET_DECODER = msgspec.json.Decoder(api.FacetRequest, float_hook=parse_exact_number)
 _BATCH_DECODER = BatchDecoder(api.BatchQueryRequest, "queries", parse_exact_number)
 _ABSENT = msgspec.Raw(b"null")
 
@@ -87,6 +89,11 @@ class _CostlyBatch(msgspec.Struct):
     queries: list[_CostlyFields]
 
 
+class _FacetSize(msgspec.Struct, gc=False):
+    k: int
+
+
+_FACET_SIZE_DECODER = msgspec.json.Decoder(_FacetSize)
 _COSTLY_FIELDS_DECODER = msgspec.json.Decoder(_CostlyFields)
 _COSTLY_BATCH_DECODER = msgspec.json.Decoder(_CostlyBatch)
 # A longer body gets the highest cost unread. It has over 1,000 objects only if it has options.
@@ -102,6 +109,16 @@ def _estimate_query(byte_count: int, body: Body, _: Mapping[str, str]) -> Demand
     cost = max(fields.estimate_option_cost(), _estimate_parsing_cost(byte_count))
     cost += fields.estimate_text_cost()
     return estimate_read(fields.k if 0 < fields.k <= api.MAX_K else 0, cost)
+
+
+def _estimate_facets(byte_count: int, body: Body, parameters: Mapping[str, str]) -> Demand:
+    """A hit carries only its values. Without `k`, their number is unknown."""
+    try:
+        hit_count = min(_FACET_SIZE_DECODER.decode(body).k, api.MAX_FACET_K)
+    except (ValueError, RecursionError):
+        hit_count = api.MAX_FACET_K
+    _, cost = _estimate_query(byte_count, body, parameters)
+    return estimate_read(0, cost + WIDENING_COST + FACET_HIT_COST * max(hit_count, 0))
 
 
 def _estimate_parsing_cost(byte_count: int) -> int:
@@ -163,6 +180,7 @@ def _build_query(request: api.QueryRequest, vector: bytes, clauses: Filter) -> C
         request.distinct is not None,
         after,
         clauses,
+        None if request.fields is None else tuple(request.fields),
         max_ranges=request.max_ranges,
         is_explained=request.explain,
     )
@@ -210,6 +228,14 @@ class QueryHandlers:
                 request_type=api.BatchQueryRequest,
                 max_body_bytes=api.MAX_QUERY_BATCH_BYTES,
                 estimate_demand=_estimate_batch,
+            ),
+            create_operation(
+                name="count_facets",
+                path="/v1/facets",
+                handler=self._answer_facets,
+                response_type=api.FacetResponse,
+                request_type=api.FacetRequest,
+                estimate_demand=_estimate_facets,
             ),
         ]
 
@@ -262,6 +288,24 @@ class QueryHandlers:
         query = await self._prepare_query(request, call, _FilterCompiler())
         answer = await self._coordinator.query(query, call.get_timeout(), call.ticket)
         return Response(self._encode_answer(request, answer, not request.has_options()))
+
+    async def _answer_facets(self, call: RoutedRequest) -> Response:
+        """Count the values of fields over the exact nearest descriptors that qualify."""
+        request = decode_body(_FACET_DECODER, call.body)
+        names = list(dict.fromkeys(request.facets))
+        # Without any, the hits would have whole payloads.
+        fields = tuple(parse_field(name, "an item of facets") for name in names or ["publisher"])
+        # One more hit shows that `max_distance` has too many.
+        k = request.k or (api.DEFAULT_K if request.max_distance is None else api.MAX_FACET_HITS + 1)
+        options = request.vector, request.like, k, False, request.filter, None, request.max_distance
+        query_request = api.QueryRequest(*options, text=request.text, max_ranges=request.max_ranges)
+        query = await self._prepare_query(query_request, call, _FilterCompiler())
+        query = replace(query, facets=fields)
+        answer = await self._coordinator.query(query, call.get_timeout(), call.ticket)
+        self._metrics.record_query(None, answer.has_failed_range)
+        return Response(
+            await encode_facets(names, answer, self._coordinator.admission.yield_to_queries)
+        )
 
     async def _answer_batch(self, call: RoutedRequest) -> Response:
         """Answer up to 1,000 queries, each on its own terms."""

@@ -41,15 +41,6 @@ encode_json = msgspec.json.Encoder().encode
 _MAX_UNMEASURED_HITS = MAX_RESULT_BYTES // MAX_PAYLOAD_BYTES
 
 
-class _Payload(msgspec.Struct, gc=False):
-    publisher: msgspec.Raw
-    source: msgspec.Raw
-    metadata: dict[str, msgspec.Raw]
-
-
-_PAYLOAD_DECODER = msgspec.json.Decoder(_Payload)
-
-
 class Response(msgspec.Struct, frozen=True, gc=False):
     body: bytes
     status: int = 200
@@ -105,16 +96,6 @@ def describe_error(error: TopicringError) -> ErrorDetail:
     # A message may quote input that holds lone surrogates, which UTF-8 cannot encode.
     message = str(error).encode(errors="backslashreplace").decode()
     return ErrorDetail(error.code, message, error.reason)
-
-
-def select_fields(hits: Sequence[RawHit], fields: Sequence[str]) -> list[RawHit]:
-    """Return `hits` with only those top-level metadata keys. A value keeps its stored text."""
-    names, selected = set(fields), []
-    for distance, key, data in hits:
-        payload = _PAYLOAD_DECODER.decode(data)
-        payload.metadata = {name: text for name, text in payload.metadata.items() if name in names}
-        selected.append((distance, key, encode_json(payload)))
-    return selected
 
 
 def encode_query_response(

@@ -28,6 +28,54 @@ SOURCE_SCHEMA = {
     "pattern": r"^[^\x00-\x1f\x7f-\x9f]+$",
 }
 
+_VALUE_SCHEMA = {"type": ["string", "number", "boolean"]}
+_BOUND_KINDS = {
+    "utc": "An RFC 3339 time. It is compared, as an instant, with stored RFC 3339 times.",
+    "time": "An ISO 8601 date or time, compared with stored ones. The default offset is UTC.",
+    "text": "Any text. It is compared by code point, even if it looks like a date or a number.",
+}
+_BOUND_SCHEMA = {
+    "anyOf": [
+        {"type": ["string", "number"]},
+        *(
+            {
+                "type": "object",
+                "properties": {kind: {"type": "string", "description": description}},
+                "required": [kind],
+                "additionalProperties": False,
+            }
+            for kind, description in _BOUND_KINDS.items()
+        ),
+    ]
+}
+_OPERATORS_SCHEMA = {
+    "type": "object",
+    "properties": {
+        **{name: {"type": "array", "items": _VALUE_SCHEMA} for name in ("in", "not_in")},
+        **dict.fromkeys(("gt", "gte", "lt", "lte"), _BOUND_SCHEMA),
+        "prefix": {"type": "string"},
+        "words": {"type": "string", "description": "The text has all these words, in any case."},
+        "exists": {"type": "boolean", "description": "The field is present and not null."},
+    },
+    "minProperties": 1,
+    "additionalProperties": False,
+}
+_FILTER_KEY_PATTERN = r"^(publisher$|source$|metadata[./])"
+_FILTER_REFERENCE = {"$ref": REFERENCE_TEMPLATE.format(name="Filter")}
+_ANY_OF_SCHEMA = {
+    "type": "array",
+    "description": "Only for the key any_of: filters, of which one must hold.",
+    "items": _FILTER_REFERENCE,
+}
+# Only a description: `model.filters` validates, so that its errors can name the condition.
+_FILTER_SCHEMA = {
+    "type": "object",
+    "description": "Conditions that must all hold. A plain value means equality. A key is "
+    "publisher, source, metadata.NAME, a JSON Pointer such as metadata/a/b, or any_of.",
+    "propertyNames": {"pattern": f"{_FILTER_KEY_PATTERN}|^any_of$"},
+    "additionalProperties": {"anyOf": [_VALUE_SCHEMA, _OPERATORS_SCHEMA, _ANY_OF_SCHEMA]},
+}
+
 _MAX_FLOAT32_ZERO = 2.0**-150  # The largest magnitude that rounds to 0.
 
 
@@ -36,6 +84,11 @@ def build_schemas(body_types: Iterable[type], manifest: Manifest) -> dict[str, S
     vector = _describe_vector(manifest)
     rules: dict[str, dict[str, Schema]] = {
         "QueryRequest": {"vector": vector, "like": ID_SCHEMA},
+        "FacetRequest": {
+            "vector": vector,
+            "like": ID_SCHEMA,
+            "facets": {"items": {"type": "string", "pattern": _FILTER_KEY_PATTERN}},
+        },
         "Position": {"id": ID_SCHEMA},
         "BatchQueryRequest": {"queries": {"maxItems": api.MAX_BATCH_QUERIES}},
         "RegisterRequest": {
@@ -49,15 +102,15 @@ def build_schemas(body_types: Iterable[type], manifest: Manifest) -> dict[str, S
     for name, schema in schemas.items():
         for field, field_schema in schema["properties"].items():
             _refine_field(field_schema, rules.get(name, {}).get(field, {}))
-    schemas["QueryRequest"] |= {
-        "oneOf": [
+    for name in ("QueryRequest", "FacetRequest"):
+        schemas[name]["properties"]["filter"] = {"anyOf": [_FILTER_REFERENCE, {"type": "null"}]}
+        schemas[name]["oneOf"] = [
             _require_fields(vector="array"),
             _require_fields(like="string"),
             _require_fields(text="string"),
-        ],
-        "not": _require_fields(after="object", distinct="string"),
-    }
-    return schemas
+        ]
+    schemas["QueryRequest"]["not"] = _require_fields(after="object", distinct="string")
+    return schemas | {"Filter": _FILTER_SCHEMA}
 
 
 def _refine_field(schema: Schema, rules: Schema) -> None:

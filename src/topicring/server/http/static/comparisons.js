@@ -25,6 +25,10 @@ export function planComparison(operands) {
   let [mayBeNumber, hasNumber, hasDate] = [true, false, false];
   const prefix = operands.prefix && readValue(operands.prefix);
   for (const [operator, operand] of Object.entries(operands)) {
+    if (operator === "words" || operator === "exists") {
+      shared[operator] = operand;
+      continue;
+    }
     if (Array.isArray(operand)) {
       shared[operator] = operand.map(readValue).flatMap(listSpellings);
       continue;

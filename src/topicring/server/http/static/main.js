@@ -2,6 +2,7 @@
 
 import { fetchJson } from "./api.js";
 import { copyTable, downloadCsv, downloadJson } from "./export.js";
+import { clearFacets, showFacets, showSelections } from "./facets.js";
 import { addCondition, buildFilter, listAmbiguities, showFilters, suggestFields } from "./filters.js";
 import { formatCount, getElement, showAlert } from "./format.js";
 import { clearAnswer, scrollToAnswer, showAnswer, showFailure, showMissingRanges } from "./results.js";
@@ -47,6 +48,7 @@ function restoreSearch() {
   getElement("k").value = parameters.get("k") ?? DEFAULT_K;
   getElement("distinct").checked = parameters.get("distinct") !== "false";
   showFilters(parameters);
+  showSelections(parameters.getAll("facet"));
   if (parameters.has(editor.field.name) || parameters.has("like")) {
     runSearch(() => readForm(parameters.get("like")));
     return;
@@ -54,6 +56,7 @@ function restoreSearch() {
   ++latestSearchNumber;
   displayed = null;
   clearAnswer(editor.hint);
+  clearFacets();
   ringView.setAnswer(null);
   showFailure(null);
   showProgress(false);
@@ -110,10 +113,12 @@ async function runSearch(getParameters, shouldScroll = true) {
       },
     });
     suggestFields(answer.results);
+    showFacets({ vector: answer.vector ?? query.vector, like: query.like }, alternatives, answer.results, isLatest);
     ringView.setAnswer(answer);
     showMissingRanges(ringView.getMissingRanges());
   } catch (error) {
     if (!isLatest()) return;
+    clearFacets();
     if (error.isOriginMissing) savedTopic = null; // The next search is of the topic.
     showFailure(error);
   }

@@ -20,7 +20,8 @@ export async function fetchAnswer(query, alternatives) {
   if (alternatives.length === 1 && !alternatives[0].tests.length) {
     return fetchJson("v1/query", { ...query, filter: alternatives[0].filter });
   }
-  if (query.text) { // All pages need one vector, and peers embed a text slightly differently.
+  const isText = Boolean(query.text);
+  if (isText) { // All pages need one vector, and peers embed a text slightly differently.
     const { vector } = await fetchJson("v1/query", { text: query.text, k: 1, max_ranges: 1 });
     query = { ...query, text: null, vector };
   }
@@ -47,7 +48,7 @@ export async function fetchAnswer(query, alternatives) {
     alternatives = (await Promise.all(alternatives.map(fetchPage))).filter(({ lastHit }) =>
       lastHit && (results.length < query.k || compareHits(lastHit, results.at(-1)) < 0));
   }
-  return mergePages(pages, results);
+  return { ...mergePages(pages, results), ...(isText && { vector: query.vector }) };
 }
 
 // The queries may have used the same peers and ranges, so the counts are lower bounds.

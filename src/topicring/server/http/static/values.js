@@ -26,7 +26,7 @@ const ADVICE = [
   [/[,;|]|\s(OR|AND)\s|^[[(]|^\S+\s(or|and)\s\S+$/, "Give one value in each condition."],
   [/\*|^%|\D%$/, "There are no wildcards, but there is “starts with”."],
   [/^not\s/i, "To exclude a value, use “is not”."],
-  [/^(null|none|nan)$/i, "A null or a missing field matches only “is not”."],
+  [/^(null|none|nan)$/i, "A null or a missing field matches “is missing”."],
 ];
 
 export function readField(input) {

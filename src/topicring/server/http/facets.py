@@ -1,0 +1,85 @@
+"""Counts the values of fields over a query's hits, which carry only those values."""
+
+import json
+from collections import Counter
+from collections.abc import Awaitable, Callable, Sequence
+
+import msgspec
+
+from topicring.coordinator.search import QueryAnswer
+from topicring.model import api
+from topicring.model.errors import TooLargeError
+from topicring.model.filters import encode_key
+from topicring.model.query import UNSENT_VALUES
+from topicring.server.http.responses import encode_json
+
+SLICE_VALUE_COUNT = 500  # Between two yields to the event loop.
+
+_ELEMENTS_DECODER = msgspec.json.Decoder(list[msgspec.Raw])
+_CONTAINER_TAG = b"\xff"  # After the tags of all value keys.
+
+
+async def encode_facets(
+    names: Sequence[str], answer: QueryAnswer, yield_to_queries: Callable[[], Awaitable[None]]
+) -> bytes:
+    """Return the JSON of a `FacetResponse`. Each hit has a line for each of `names`."""
+    hit_counts = Counter(values for _, _, values in answer.hits)
+    if len(answer.hits) > api.MAX_FACET_HITS:
+        raise TooLargeError(
+            f"over {api.MAX_FACET_HITS} descriptors are within max_distance; lower it, or give k"
+        )
+    byte_count = sum(len(values) * count for values, count in hit_counts.items())
+    if byte_count > api.MAX_RESULT_BYTES or UNSENT_VALUES in hit_counts:
+        raise TooLargeError(
+            f"the values of facets exceed {api.MAX_RESULT_BYTES} bytes over the "
+            f"{len(answer.hits)} results; lower k, or name fields with shorter values"
+        )
+    counters = [_ValueCounter() for _ in names]
+    value_count = 0
+    for values, count in hit_counts.items():
+        for counter, text in zip(counters, values.split(b"\n"), strict=False):
+            value_count += counter.add_value(text, count)
+        if value_count >= SLICE_VALUE_COUNT:
+            value_count = 0
+            await yield_to_queries()
+    facets = {}
+    for name, counter in zip(names, counters, strict=True):
+        facets[name] = counter.list_counts()
+        await yield_to_queries()
+    missing_ranges = list(map(api.describe_interval, answer.missing))
+    return encode_json(
+        api.FacetResponse(len(answer.hits), facets, bool(missing_ranges), missing_ranges)
+    )
+
+
+class _ValueCounter:
+    """Values are equal as in a filter, so 2 and 2.0 share a count. A count is of descriptors."""
+
+    def __init__(self) -> None:
+        self._counts: Counter[bytes] = Counter()  # By sort key.
+        self._keys: dict[bytes, bytes] = {}  # By JSON text.
+        self._texts: dict[bytes, bytes] = {}  # The first of each sort key.
+
+    def add_value(self, text: bytes, count: int) -> int:
+        """Count a field's JSON text, which is empty for null. Return its number of elements."""
+        is_list = text.startswith(b"[")
+        elements = list(map(bytes, _ELEMENTS_DECODER.decode(text))) if is_list else [text]
+        for key in {self._get_key(each) for each in elements if each not in (b"", b"null")}:
+            self._counts[key] += count
+        return len(elements) + 1
+
+    def list_counts(self) -> list[api.FacetCount]:
+        counts = self._counts
+        keys = sorted(sorted(counts), key=counts.__getitem__, reverse=True)
+        return [api.FacetCount(msgspec.Raw(self._texts[key]), counts[key]) for key in keys]
+
+    def _get_key(self, text: bytes) -> bytes:
+        if (key := self._keys.get(text)) is None:
+            value = json.loads(text)
+            if isinstance(value, dict | list):
+                key = _CONTAINER_TAG + json.dumps(value, sort_keys=True).encode()
+            else:
+                key = encode_key(value, "a stored value")
+            self._keys[text] = key
+            self._texts.setdefault(key, text)
+        return key
