@@ -3,7 +3,8 @@
     python benchmarks/query_options.py DIR/cluster.json --descriptors 12500000
 
 The exchange runs on this host, and `topicring bench` has loaded it. Filters select by source, or
-for realistic rows by `size_bytes`; both are independent of the vector. CPU time is that of all
+for realistic rows by `size_bytes`; both are independent of the vector. `words` names one institute
+in the source, which keeps 0.025%, and for 0.01% also bounds that source. CPU time is that of all
 peers above idle. Latency counts from the scheduled send time; a refused or partial answer counts as
 infinite. The first answer of each filter stage is compared with a brute-force search.
 """
@@ -32,6 +33,7 @@ ENTRY_PEER_COUNT = 8
 BUCKET_COUNT = 4000  # A row's bucket is its institute, or a 4,000th of the range of `size_bytes`.
 BUCKET_WIDTH = 2**32 // BUCKET_COUNT + 1
 BATCH_SIZE = 1000
+WORDS_RATE = 50
 FLOOD_LOOP_COUNT = 32
 IDLE_DURATION = 3.0
 
@@ -44,12 +46,15 @@ class Benchmark:
         self._rng = random.Random(0)
         self._vectors = generate_vectors(options.profile, 20_000, 2).tolist()
         self._idle_rate = self._measured_duration = 0.0
-        self.unchecked = []  # Each query with its buckets and its answer.
+        self.unchecked = []  # Each query with its buckets or rows, and its answer.
 
     async def run_stages(self):
         rate, seconds = self._options.rate, self._options.seconds
         await self._send_queries(rate, seconds)
         await self._measure_idle_rate()
+        await self._run_word_stages()
+        if self._options.only_words:
+            return
         await self._report_queries("0.1%, first use", LOW_RATE, 2 * seconds, share=0.001)
         await self._report_queries("plain", rate, seconds)
         await self._report_queries("distinct", rate, seconds, distinct="source")
@@ -60,6 +65,7 @@ class Benchmark:
         )
         await self._report_queries("0%", rate / 10, seconds, share=0.0)
         await self._report_queries("0.1%", rate / 10, seconds, share=0.001)
+        await self._report_queries("3%", rate / 10, seconds, share=0.03)
         await self._report_queries("10%", rate, seconds, share=0.1)
         await self._report_queries("plain", rate, seconds)
         for name, share in (("plain", None), ("10%", 0.1)):
@@ -72,6 +78,25 @@ class Benchmark:
         ):
             latencies, count = await asyncio.gather(self._send_queries(rate, seconds), load)
             print(f"plain beside {name} at {count / seconds:.0f}/s: {format_latencies(latencies)}")
+
+    async def _run_word_stages(self):
+        seconds, shares = self._options.seconds, [1 / BUCKET_COUNT]
+        shares += [0.0001] * (self._options.row_size == "tiny")
+        for share, label in zip([shares[-1], *shares], [", first use", "", ""], strict=False):
+            name = f"words {100 * share:g}%{label}"
+            await self._report_queries(name, WORDS_RATE, 2 * seconds, share=share, has_words=True)
+        for k, rate in ((1000, 4 * LOW_RATE), (10_000, LOW_RATE)):
+            facets = ["publisher", "metadata.license", "metadata.year"]
+            await self._report_queries(f"facets of {k}", rate, seconds, k=k, facets=facets)
+
+    def _draw_words(self, share):
+        """Return the rows of a `share` of at most one institute, and the filter for them."""
+        institute = self._rng.randrange(BUCKET_COUNT)
+        rows = range(institute, self._options.descriptors, BUCKET_COUNT)
+        condition = {"words": f"Institute {institute:04d}"}
+        if (count := round(share * BUCKET_COUNT * len(rows))) < len(rows):
+            condition |= {"gte": format_source(rows[0]), "lt": format_source(rows[count])}
+        return np.array(rows[:count], int), {"source": condition}
 
     def _draw_filter(self, share):
         """Return a range of buckets, and the filter for their rows."""
@@ -113,13 +138,16 @@ class Benchmark:
         status, reply = await self._client.fetch_response(server, request, 30)
         return reply if status == 200 and b'"partial":true' not in reply else None
 
-    async def _send_queries(self, rate, seconds, share=None, **options):
+    async def _send_queries(self, rate, seconds, share=None, has_words=False, **options):
+        path = "/v1/facets" if "facets" in options else "/v1/query"
+        draw_filter = self._draw_words if has_words else self._draw_filter
+
         async def send_query(scheduled_time, is_checked):
             query = {"vector": self._rng.choice(self._vectors), "k": K, **options}
             if share is not None:
-                buckets, query["filter"] = self._draw_filter(share)
+                buckets, query["filter"] = draw_filter(share)
             server = self._rng.choice(self._client.servers)
-            reply = await self._fetch_answer(server, "/v1/query", msgspec.json.encode(query))
+            reply = await self._fetch_answer(server, path, msgspec.json.encode(query))
             if reply and is_checked and share is not None:
                 self.unchecked.append((query, buckets, reply))
             return time.monotonic() - scheduled_time if reply else math.inf
@@ -178,7 +206,9 @@ def check_answers(options, unchecked):
         )
         buckets = sizes // BUCKET_WIDTH
     for query, selected, reply in unchecked:
-        rows = np.flatnonzero((selected.start <= buckets) & (buckets < selected.stop))
+        rows = selected
+        if isinstance(selected, range):
+            rows = np.flatnonzero((selected.start <= buckets) & (buckets < selected.stop))
         squared = compute_squared_distances(vectors[rows], np.float32(query["vector"]))
         expected = {
             format_loaded_source(row, options.row_size) for row in rows[squared.argsort()[:K]]
@@ -205,6 +235,7 @@ def main():
     parser.add_argument("--row-size", choices=["tiny", "realistic"], default="tiny")
     parser.add_argument("--rate", type=float, default=500, help="a tenth for selective filters")
     parser.add_argument("--seconds", type=float, default=5, help="for each stage")
+    parser.add_argument("--only-words", action="store_true", help="and facets; about 50 s")
     options = parser.parse_args()
     check_answers(options, uvloop.run(measure_options(options)))
 

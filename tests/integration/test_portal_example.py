@@ -154,7 +154,9 @@ def test_started_deletion_is_cancelled_for_each_descriptor_of_its_source(server,
     assert not publish_dataset(server.url, server.token)
     calls = [call.args for call in coordinator.cancel_request.call_args_list]
     assert {key for keys, *_ in calls for key in keys} > set(coordinator.rows)
-    assert {request_id for _, request_id, _ in calls} == {coordinator.delete_source.call_args[0][1]}
+    assert {request_id for _, request_id, *_ in calls} == {
+        coordinator.delete_source.call_args[0][1]
+    }
 
 
 @pytest.mark.parametrize("is_direct", [True, False])
