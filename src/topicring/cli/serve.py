@@ -24,18 +24,34 @@ from topicring.server.settings import ProcessSettings
 
 _SIZE_PATTERN = re.compile(r"(\d{1,15}(?:\.\d{1,9})?) ?(?:([KMGT])(I?))?(B?)", re.ASCII)
 _MIN_SIZE = 16 << 20
+_MIN_RATE = 32_000
+
+
+def _read_byte_count(text: str) -> int | None:
+    """As in coreutils, `4G` and `4GiB` are binary, and `4GB` is decimal."""
+    if (match := _SIZE_PATTERN.fullmatch(text.upper())) is None:
+        return None
+    number, prefix, infix, unit = match.groups()
+    base = 1000 if unit and not infix else 1024
+    return int(float(number) * base ** " KMGT".index(prefix or " "))
 
 
 def _parse_size(text: str) -> int:
-    """As in coreutils, `4G` and `4GiB` are binary, and `4GB` is decimal."""
-    if (match := _SIZE_PATTERN.fullmatch(text.upper())) is None:
+    if (size := _read_byte_count(text)) is None:
         raise click.BadParameter(f"expected a size such as 512M, 1.5GiB or 20GB, got {text!r}")
-    number, prefix, infix, unit = match.groups()
-    base = 1000 if unit and not infix else 1024
-    size = int(float(number) * base ** " KMGT".index(prefix or " "))
     if size < _MIN_SIZE:
         raise click.BadParameter(f"expected at least 16M, got {text!r}")
     return size
+
+
+def _parse_rate(text: str) -> int:
+    """Return bytes a second. `Mb` is refused, because it may mean bits or bytes."""
+    size, bit_unit_count = re.subn(r"(bit|bps)$", "B", text.removesuffix("/s"))
+    if size.endswith("b") or (count := _read_byte_count(size)) is None:
+        raise click.BadParameter(f"expected a rate such as 5M, 5MB/s or 40Mbit, got {text!r}")
+    if (rate := count // 8 if bit_unit_count else count) < _MIN_RATE:
+        raise click.BadParameter(f"expected at least 32kB/s, got {text!r}")
+    return min(rate, 1 << 60)
 
 
 def _refuse_listener_options(context: click.Context) -> None:
@@ -178,6 +194,12 @@ def _parse_worker_count(text: str) -> int | None:
     metavar="SIZE",
     show_default="what the file system has",
     help="Hold only a range that fits in this much of --data-dir, such as 20G.",
+)
+@click.option(
+    "--max-bandwidth",
+    type=_parse_rate,
+    metavar="RATE",
+    help="Limit copies of ranges in each direction, such as 5M (bytes a second) or 40Mbit.",
 )
 @click.option("--pid-file", type=OUTPUT_FILE, help="Holds the pid; locked while the peer runs.")
 @click.option(

@@ -44,6 +44,7 @@ class PeerInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_gateway: bool = False  # It runs with `--gateway`, and so has no address.
     # For the peers behind the same NAT, which may not reach `address`. Empty without a NAT.
     local_address: str = ""
+    max_bandwidth: int = 0  # Bytes a second for copies, in each direction. 0 for no limit.
 
     @property
     def is_command(self) -> bool:

@@ -25,6 +25,7 @@ class Method(Generic[Request, Reply]):
         reply_type: Any,
         *,
         is_bulk: bool = False,
+        is_background: bool = False,
         may_forward: bool = False,
         ends_on_stall: bool = False,
     ) -> None:
@@ -33,6 +34,8 @@ class Method(Generic[Request, Reply]):
         self.decode_reply = msgspec.msgpack.Decoder(reply_type).decode
         # Bulk calls use a connection of their own, so that they delay no heartbeat or query.
         self.is_bulk = is_bulk
+        # `--max-bandwidth` delays the reply, so no commit may wait for it. The handler is async.
+        self.is_background = is_background
         # The request takes a relay rather than a new link. The handler's `Sender` is that relay.
         self.may_forward = may_forward
         # A late call has its link probed, and fails before its timeout if that link is stalled.

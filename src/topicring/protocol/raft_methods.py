@@ -66,7 +66,7 @@ class VoterReport(msgspec.Struct, frozen=True, array_like=True):
 SEND_MESSAGE: Method[Envelope, None] = Method(10, Envelope, None)
 SEND_BULK_MESSAGE: Method[Envelope, None] = Method(11, Envelope, None, is_bulk=True)
 FETCH_TRANSFER_PART: Method[TransferPartRequest, TransferPart] = Method(
-    12, TransferPartRequest, TransferPart, is_bulk=True
+    12, TransferPartRequest, TransferPart, is_bulk=True, is_background=True
 )
 CHOOSE_SOURCE: Method[SourceRequest, SourceReply] = Method(17, SourceRequest, SourceReply)
 END_TRANSFER: Method[TransferPartRequest, None] = Method(18, TransferPartRequest, None)

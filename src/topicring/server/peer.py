@@ -89,6 +89,9 @@ class Peer:
             replicas.read_clock,
             replicas.get_clock_error,
         )
+        endpoint.bandwidth.count_log_bytes = lambda: (
+            replicas.replica.log.appended_bytes if replicas.replica else 0
+        )
         endpoint.set_router(self.coordinator.topology.find_relay)
         self._link_maintainer = LinkMaintainer(
             runtime, endpoint, manifest, self.gossip, self.coordinator.topology

@@ -317,6 +317,7 @@ class _PeerProcess:
             read_boot_id()[:_BOOT_ID_PREFIX_LENGTH],
             settings.avoids_voting,
             is_gateway=settings.is_gateway,
+            max_bandwidth=settings.max_bandwidth or 0,
             local_address="" if local_address == address else local_address,
         )
 

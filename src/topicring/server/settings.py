@@ -39,6 +39,7 @@ class ProcessSettings:
     local_address: str | None = None  # None to detect it.
     max_memory_bytes: int | None = None
     max_disk_bytes: int | None = None
+    max_bandwidth: int | None = None  # In bytes a second.
 
     def __post_init__(self) -> None:
         if is_wildcard_host(parse_address(self.advertised_address)[0]):

@@ -2,13 +2,14 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo, RingId
 from topicring.protocol.method import Method, Reply, Request, Sender
 from topicring.runtime.environment import Runtime
+from topicring.transport.bandwidth import BandwidthLimiter
 from topicring.transport.calls import PendingCall, refuse_request, resolve_future
 from topicring.transport.dispatch import encode_body
 from topicring.transport.forwarding import Forwarder
@@ -33,6 +34,7 @@ class Endpoint:
         self._network = network
         self._pool = LinkPool(runtime, network, local, manifest)
         self.overload = self._pool.overload
+        self.bandwidth = BandwidthLimiter(runtime, local)
         self.incarnation = self._pool.negotiator.incarnation
         # Set when a dial fails, or is late, although another link to that peer is open.
         self.has_diverted = self._pool.has_diverted
@@ -62,7 +64,14 @@ class Endpoint:
         handler: Callable[[Request, Sender], Reply | Awaitable[Reply]],
     ) -> None:
         """Serve `method`. A `TopicringError` from `handler` is raised at the caller, by code."""
-        self._pool.dispatcher.register_handler(method, handler)
+
+        def serve_in_background(request: Request, sender: Sender) -> Awaitable[object]:
+            reply = cast(Awaitable[Reply], handler(request, sender))
+            return self.bandwidth.delay_reply(reply, sender.peer)
+
+        self._pool.dispatcher.register_handler(
+            method, serve_in_background if method.is_background else handler
+        )
 
     def call(
         self,

@@ -263,6 +263,8 @@ class Exchange:
         node = self.nodes[name] = Node(self, name, host or self._newest_host)
         if scenario.no_vote_fraction:
             node.avoids_voting = self._rng.random() < scenario.no_vote_fraction
+        if limits := scenario.max_bandwidths:
+            node.max_bandwidth = limits[index % len(limits)]
         node.version -= node.name in self.older_names
         if scenario.trusted_fraction:
             node.trusts_disk = self._rng.random() < scenario.trusted_fraction

@@ -27,6 +27,7 @@ class Node:
         self.institution = host.institution
         self.version = PROTOCOL_VERSION
         self.avoids_voting = False
+        self.max_bandwidth = 0
         self.trusts_disk = False  # Applies from the next start on.
         self.port = 7000  # Change it while the node is down to restart at a new address.
         self.drive = Drive(host)  # The data directory. Replace it while the node is down.
@@ -57,6 +58,7 @@ class Node:
             self.version,
             host.boot_id,
             self.avoids_voting,
+            max_bandwidth=self.max_bandwidth,
         )
 
     @property

@@ -40,6 +40,7 @@ class Scenario:
     has_small_files: bool = False  # See small_files.py.
     worker_counts: tuple = ()  # Of the hosts in turn, each with one credential.
     gateway_count: int = 0
+    max_bandwidths: tuple = ()  # Of the peers in turn, in bytes a second. 0 for no limit.
     no_vote_fraction: float = 0.0  # Of the peers.
     trusted_fraction: float = 0.0  # Of the peers, which run with `--trust-disk`.
     has_cut_off_operator: bool = False  # Runs each `recover` that needs no grant.
@@ -89,8 +90,7 @@ def generate_scenario(seed, extra_faults=(), **overrides):
         scenario = _draw_layout(scenario)
         if "peer_count" not in overrides:
             scenario = _draw_workers(scenario)
-        gateway_count = random.Random(f"{seed}/gateways").choice((0, 0, 0, 0, 1, 2))
-        scenario = replace(scenario, gateway_count=gateway_count)
+        scenario = _draw_networks(scenario)
     scenario = replace(scenario, **overrides)
     if scenario.worker_counts:
         scenario = _adapt_to_workers(scenario, overrides)
@@ -115,6 +115,15 @@ def _adapt_to_workers(scenario, overrides):
         faults=overrides.get("faults", (*scenario.faults, *WORKER_FAULTS)),
         # After the loss of a host, each round of merges may wait for its return.
         convergence_timeout=scenario.convergence_timeout + 4 * REMOVE_AFTER,
+    )
+
+
+def _draw_networks(scenario):
+    rng = random.Random(f"{scenario.seed}/gateways")
+    return replace(
+        scenario,
+        gateway_count=rng.choice((0, 0, 0, 0, 1, 2)),
+        max_bandwidths=rng.choice(((500_000,), (0, 0, 125_000), *[()] * 10)),
     )
 
 

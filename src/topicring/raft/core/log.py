@@ -62,6 +62,11 @@ class EntryLog:
     def byte_count(self) -> int:
         return self._offsets[-1] - self._offsets[0]
 
+    @property
+    def appended_bytes(self) -> int:
+        """Includes the trimmed entries, since this process opened the log."""
+        return self._offsets[-1]
+
     def get_active_configurations(self) -> list[Configuration]:
         """Return the last configuration that is known to be committed, and all later ones.
 

@@ -267,7 +267,7 @@ class SnapshotDownloader:
             raise DiskFullError(shortage)
 
     def _report_progress(self, fetcher: PartFetcher) -> None:
-        if fetcher.elapsed >= _WARNING_DELAY:
+        if fetcher.elapsed >= _WARNING_DELAY and not fetcher.is_limited:
             self.warning.set(
                 f"the range's snapshot arrives from {fetcher.source.name} at only "
                 f"{fetcher.byte_count / fetcher.elapsed / 1000:,.0f} kB/s "

@@ -45,9 +45,9 @@ LIST_FILES: Method[TransferPartRequest, FileListing | None] = Method(
     170, TransferPartRequest, FileListing | None, is_bulk=True
 )
 FETCH_FILE_PART: Method[FilePartRequest, list[bytes]] = Method(
-    171, FilePartRequest, list[bytes], is_bulk=True
+    171, FilePartRequest, list[bytes], is_bulk=True, is_background=True
 )
 # None if the leader's disk lacks the entries, or a copy of the state is smaller.
 FETCH_ENTRIES: Method[EntryRequest, EntryBatch | None] = Method(
-    172, EntryRequest, EntryBatch | None, is_bulk=True
+    172, EntryRequest, EntryBatch | None, is_bulk=True, is_background=True
 )

@@ -130,6 +130,10 @@ class ReplicatedLog(Driver):
         return applied.is_joint or self._log.configuration.index > applied.index
 
     @property
+    def appended_bytes(self) -> int:
+        return self._log.appended_bytes
+
+    @property
     def unapplied_bytes(self) -> int:
         return self._applier.count_unapplied_bytes()
 

@@ -12,6 +12,7 @@ from topicring.model.errors import UnavailableError
 from topicring.model.ring import PeerInfo
 from topicring.protocol.method import CallError, Method
 from topicring.runtime.environment import Runtime
+from topicring.transport import bandwidth
 from topicring.transport.endpoint import Endpoint
 
 Request = TypeVar("Request")
@@ -45,6 +46,7 @@ class PartFetcher:
         self.source = source
         self.max_bytes = MIN_PART_BYTES  # To request in the next part.
         self.byte_count = 0
+        self.is_limited = bool(source.max_bandwidth or endpoint.local.max_bandwidth)
         self._runtime = runtime
         self._endpoint = endpoint
         self._min_stall_timeout = min_stall_timeout
@@ -89,8 +91,12 @@ class PartFetcher:
         """Size the next part from the last one, which had `byte_count` bytes."""
         self.byte_count += byte_count
         self._bytes_per_second = self.byte_count / max(self.elapsed, 1e-6)
+        duration = _PART_DURATION
+        if self.is_limited:
+            round_trip = self._endpoint.get_round_trip(self.source) or 0.0
+            duration = min(duration, max(bandwidth.PART_DURATION, 3 * round_trip))
         max_bytes = min(
-            int(byte_count * min(_PART_DURATION / self._duration, _MAX_PART_GROWTH)),
+            int(byte_count * min(duration / self._duration, _MAX_PART_GROWTH)),
             max(int(self._round_trip * _TARGET_BYTES_PER_SECOND), _SMALL_PART_BYTES),
         )
         self.max_bytes = min(max(max_bytes, MIN_PART_BYTES), MAX_PART_BYTES)

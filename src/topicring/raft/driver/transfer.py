@@ -39,6 +39,7 @@ from topicring.storage.chunk_stream import encode_chunks
 from topicring.storage.disk import Disk
 from topicring.storage.errors import CorruptDataError, DiskFailedError, DiskFullError
 from topicring.storage.files import FileRef, FileStore, MemoryFileStore, StoredFile, write_file
+from topicring.transport.bandwidth import get_limit
 
 MAX_TRANSFERS = 8
 _PART_COMPRESSION_LEVEL = 1
@@ -159,6 +160,7 @@ class SnapshotSource:
                 member.id == request.sender_id,
                 member.id in request.avoided_ids,
                 not is_small and member.peer.region != request.region,
+                not is_small and -get_limit(member.peer),
                 is_small != (member.id == local.id),
                 self._runtime.rng.random(),
             )

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 
@@ -22,6 +23,7 @@ from topicring.protocol.request_records import group_records
 from topicring.protocol.steps import Handoff, Seal, Stage
 from topicring.raft.core.window import SendWindow
 from topicring.replica.group_caller import ATTEMPT_TIMEOUT
+from topicring.replica.handoff.pacing import HandoffPacer
 from topicring.replica.reads.cold import read_rows
 from topicring.replica.state.history import MAX_RECORD_ROWS
 from topicring.replica.state.range_state import RangeState
@@ -56,6 +58,7 @@ class Copier:
         """`send_stage` also takes the timeouts of `GroupCaller.call`."""
         # The caller appends every write that is applied from now on.
         self.captured_writes: list[Write] = []
+        self.pacer: HandoffPacer | None = None
         self._runtime = runtime
         self._state = state
         self._handoff = handoff
@@ -127,7 +130,8 @@ class Copier:
         return await read_rows(self._runtime, page)
 
     def _get_max_stage_bytes(self) -> int:
-        return min(MAX_WRITE_BYTES, self._window.max_bytes // 2)
+        paced_bytes = max(self.pacer.max_stage_bytes, MIN_WINDOW_BYTES) if self.pacer else math.inf
+        return int(min(MAX_WRITE_BYTES, self._window.max_bytes // 2, paced_bytes))
 
     def _export_records(self, request_keys: set[bytes] | None = None) -> _RecordGroups:
         """Capture the records of `request_keys`, or all. Only a worker may advance the result."""
@@ -160,7 +164,8 @@ class Copier:
                 self._handoff.id, self._stage_count, row_part or b"", key_part or b"", records or {}
             )
             rate = PACED_BYTES_PER_SECOND if self._is_paced() else MAX_BYTES_PER_SECOND
-            resume_time = self._runtime.get_time() + len(stage.rows) / rate
+            delay = self.pacer.reserve_bytes(_count_bytes(stage)) if self.pacer else 0.0
+            resume_time = self._runtime.get_time() + max(delay, len(stage.rows) / rate)
             self._in_flight_bytes += _count_bytes(stage)
             attempt = self._tasks.spawn(self._attempt_stage(stage, self._in_flight_bytes))
             self._in_flight.append((stage, attempt))

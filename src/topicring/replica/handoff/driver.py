@@ -29,6 +29,7 @@ from topicring.protocol.steps import Handoff, Incoming, Outgoing, Participant, S
 from topicring.replica.context import ReplicaContext
 from topicring.replica.group_caller import GroupCaller
 from topicring.replica.handoff.copier import ROWS_PER_STAGE, Copier
+from topicring.replica.handoff.pacing import HandoffPacer
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import gather_results
 
@@ -36,6 +37,7 @@ logger = logging.getLogger(__name__)
 
 # Writes may outpace the copy, so the freeze comes after this many passes at the latest.
 MAX_CATCH_UP_PASSES = 2
+MAX_PACED_PASSES = 10  # Before those, under `--max-bandwidth`. Each halves the rest at least.
 # A longer pass leaves changes that would prolong the freeze.
 MAX_LAST_PASS_DURATION = 2.0
 # The target also polls for an abort, so telling it is worth only a short wait.
@@ -102,17 +104,18 @@ class HandoffDriver:
             send_step,
             lambda: replica.is_serving_queries,
         )
+        if (pacer := HandoffPacer(self._context, handoff)).is_limited:
+            copier.pacer = pacer
         if later_writes is not None:
             copier.captured_writes += later_writes
             later_writes.clear()
         replica.machine.captured_writes = copier.captured_writes
         try:
             await (copier.copy_interval() if later_writes is None else copier.copy_records())
-            for _ in range(MAX_CATCH_UP_PASSES):
-                deadline = self._context.runtime.get_time() + MAX_LAST_PASS_DURATION
-                row_count = await copier.copy_changes()
-                if row_count <= ROWS_PER_STAGE and self._context.runtime.get_time() < deadline:
-                    break
+            is_close = copier.pacer and await self._copy_changes(copier, MAX_PACED_PASSES)
+            copier.pacer = None  # Writes will wait for the rest.
+            if not is_close:
+                await self._copy_changes(copier, MAX_CATCH_UP_PASSES)
             await self._propose_step(steps.Freeze(handoff.id))
             await copier.copy_changes()
         finally:
@@ -126,6 +129,15 @@ class HandoffDriver:
         self._context.counters.handoff_count += 1
         self._context.counters.handoff_row_count += seal.row_count
         logger.info("handed %d rows in %s to %x", seal.row_count, handoff.interval, target.group_id)
+
+    async def _copy_changes(self, copier: Copier, max_pass_count: int) -> bool:
+        """Return whether a pass was so short that few changes remain."""
+        for _ in range(max_pass_count):
+            deadline = self._context.runtime.get_time() + MAX_LAST_PASS_DURATION
+            row_count = await copier.copy_changes()
+            if row_count <= ROWS_PER_STAGE and self._context.runtime.get_time() < deadline:
+                return True
+        return False
 
     async def abort_handoff(self, handoff: Handoff) -> None:
         """Raises `HandoffRefusedError` if a Commit entered the log first."""

@@ -70,6 +70,7 @@ class Worker:
             seeds=seeds,
             max_memory_bytes=share.memory_bytes,
             max_disk_bytes=share.disk_bytes,
+            max_bandwidth=(host_settings.max_bandwidth or 0) // worker_count,
         )
 
     def activate_directory(self) -> None:
