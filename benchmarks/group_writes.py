@@ -32,6 +32,7 @@ BATCH_ROW_COUNT = 15
 SOURCE_COUNT = 10_000
 MIN_DELETED_ID_COUNT = 10  # A shorter request would be a small write, unlike that of a large ring.
 PROFILE = "embedding"
+HIT_COUNT = 2  # One range's share of a query's top 20 at 1,000 peers.
 LINK_SECONDS = 8  # Links open gradually after the start.
 WARMUP_SECONDS = 5
 REQUEST_TIMEOUT = 20
@@ -96,7 +97,7 @@ class LoadGenerator:
         if kind == "write":
             row = self._generate_row(next(self._row_indices), "tiny")
             return self._send_request(kind, "/v1/descriptors", row)
-        body = {"vector": self._rng.choice(self._vectors).tolist(), "k": 20}
+        body = {"vector": self._rng.choice(self._vectors).tolist(), "k": HIT_COUNT}
         return self._send_request(kind, "/v1/query", body)
 
     async def _send_request(self, kind, path, body):

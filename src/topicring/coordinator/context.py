@@ -65,6 +65,8 @@ class CoordinatorContext:
         self.get_clock_error: Callable[[], float] = lambda: 0.0
         # The negative offsets of the groups whose last reply came from a slower clock.
         self.slow_clock_offsets: dict[GroupId, float] = {}
+        # By group: each relayed write postpones this time, which otherwise follows the clock.
+        self.relay_horizons: dict[GroupId, float] = {}
         self.clock_sources = ClockSourcePool(runtime, endpoint, read_clock)
         self.radius_predictor = RadiusPredictor()
         self.replicas = ReplicaSelector(endpoint, self.topology, self.range_map)

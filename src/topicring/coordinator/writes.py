@@ -75,6 +75,10 @@ MIN_LARGE_ROWS = 64
 # costs less than the second transfer.
 MIN_DIRECT_BYTES = 128 << 10
 DIAL_TIMEOUT = 1.0
+# It is also dialed once this many writes have been relayed at shorter intervals than this: by then
+# the relays have cost as much as a handshake.
+MAX_RELAYED_WRITES = 5
+RELAYED_WRITE_INTERVAL = 15.0
 LEADER_CHECK_INTERVAL = 0.5
 BACKLOG_POLL_INTERVAL = 0.005
 # A small write outlasts an election or a failed member's lease, and a repeat would add load.
@@ -383,6 +387,8 @@ class _SpanWrite:
     async def _send_attempt(self, peer: PeerInfo, record: RangeRecord) -> bool:
         """Set the final result of each row, or return False if another attempt may succeed."""
         group_id, leader = record.group_id, record.get_leader()
+        if leader and peer.name != leader.name:
+            self._count_relayed_write(group_id, leader)
         if (clock_offset := self._leader_clock_offset) is None:
             clock_offset = self._context.slow_clock_offsets.get(group_id, 0.0)
         # Read first, so that a pause between the two readings cannot extend the deadline.
@@ -435,6 +441,14 @@ class _SpanWrite:
             self._locator.record_redirect(peer, reply.leader)
         self._error_type = UnavailableError
         return False
+
+    def _count_relayed_write(self, group_id: GroupId, leader: PeerInfo) -> None:
+        context, now = self._context, self._context.runtime.get_time()
+        horizon = max(context.relay_horizons.pop(group_id, now), now) + RELAYED_WRITE_INTERVAL
+        if horizon < now + MAX_RELAYED_WRITES * RELAYED_WRITE_INTERVAL:
+            context.relay_horizons[group_id] = horizon
+        elif not (context.endpoint.is_connected(leader) or context.endpoint.is_suspected(leader)):
+            context.endpoint.start_dial(leader)
 
     def _record_leader_time(self, group_id: GroupId, wall_time: float) -> None:
         if (offset := wall_time - _get_wall_time(self._context)) < -2 * MAX_CLOCK_OFFSET:

@@ -10,7 +10,7 @@ from topicring.model.batch import DescriptorBatch
 from topicring.model.keys import split_keys, view_key_strings
 
 # Every search reads the vectors of up to this many rows.
-MAX_SEARCHED_ROWS = 256
+MAX_SEARCHED_ROWS = 1024
 # While nobody searches, as in a first load or a replay, larger segments save two merges.
 MAX_UNSEARCHED_BYTES = 2 << 20
 

@@ -1,6 +1,9 @@
 """The commands in a group's log: writes, handoff steps, takeovers, evictions and row checks."""
 
+from collections.abc import Sequence
+
 import msgspec
+import numpy as np
 
 from topicring.curve.interval import KEY_BYTES, Interval, increment_key
 from topicring.model.batch import DescriptorBatch, compute_payload_digests
@@ -82,10 +85,34 @@ class RowVerdict(msgspec.Struct, array_like=True, tag=102, forbid_unknown_fields
 
 
 Annotation = RowCheck | RowVerdict  # These change no replicated state.
+
+
+class MergedRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
+    """One request's share of a `MergedWrite`. The other fields are as in `Write`."""
+
+    request_key: bytes
+    positions: list[int]  # Of its rows, ascending.
+    digests: bytes
+    publisher: str | None
+    entry_peer: str
+
+    def gather_keys(self, keys: bytes) -> bytes:
+        return b"".join([keys[row * KEY_BYTES : (row + 1) * KEY_BYTES] for row in self.positions])
+
+
+class MergedWrite(TimedWrite, tag=63, gc=False):
+    """Registrations, or deletions, of which no two share a key. From protocol version 6 on.
+
+    `write` has all their rows, the latest request id, and no publisher.
+    """
+
+    requests: list[MergedRequest]
+
+
 # These change neither rows nor ownership, so only later writes need their commit.
 HistoryCommand = Eviction | StrictEviction | FloorCorrection | DictionaryChange | Annotation
 _Control = SourceStep | TargetStep | Takeover | HistoryCommand
-Command = Registration | Deletion | _Control | TimedWrite | AttributedWrite
+Command = Registration | Deletion | _Control | TimedWrite | AttributedWrite | MergedWrite
 
 _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
 
@@ -103,6 +130,7 @@ class Write(msgspec.Struct, gc=False):
     is_scope_unknown: bool = False  # It has passed through a peer of protocol version 4.
     last_issue_time_ms: int | None = None  # As in TimedWrite.
     _digests: bytes = b""
+    requests: Sequence[MergedRequest] = ()  # Of a MergedWrite.
 
     @property
     def scope(self) -> bytes:
@@ -138,6 +166,19 @@ class Write(msgspec.Struct, gc=False):
             self, keys=keys, row_count=len(indices), rows=rows, _digests=b""
         )
 
+    def split_requests(self) -> list["Write"]:
+        """Return the write of each request, as its own entry would have had it."""
+        writes = []
+        for request in self.requests:
+            write = self.take(np.array(request.positions, np.intp))
+            write.request_key, write.publisher = request.request_key, request.publisher
+            write.requests, write._digests = (), request.digests
+            writes.append(write)
+        return writes or [self]
+
+    def list_request_keys(self) -> list[bytes]:
+        return [request.request_key for request in self.requests] or [self.request_key]
+
     def get_span(self) -> Interval:
         return Interval(self.keys[:KEY_BYTES], increment_key(self.keys[-KEY_BYTES:]))
 
@@ -168,6 +209,8 @@ def decode_command(data: bytes, dimensions: int) -> DecodedCommand:
     if isinstance(command, TimedWrite):
         write = decode_write(command.write, dimensions)
         write.last_issue_time_ms = command.last_issue_time_ms
+        if type(command) is MergedWrite:
+            write.requests = command.requests
         return write
     if isinstance(command, (Registration, Deletion)):
         return decode_write(command, dimensions)

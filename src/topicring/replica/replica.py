@@ -31,6 +31,7 @@ from topicring.replica.space import SpaceMonitor
 from topicring.replica.state.machine import RangeMachine
 from topicring.replica.state.range_state import RangeState
 from topicring.replica.verification import RowVerifier
+from topicring.replica.writes.appender import WriteAppender
 from topicring.replica.writes.batching import WriteBatcher
 from topicring.replica.writes.pacing import MIN_PACED_QUERY_RATE, BatchingPolicy
 from topicring.replica.writes.queue import WriteQueue
@@ -94,6 +95,7 @@ class Replica:
         self.batching_policy = BatchingPolicy(context.runtime, context.endpoint.overload)
         self.small_batcher = WriteBatcher(context.runtime.get_time)
         self.bulk_batcher = WriteBatcher(context.runtime.get_time)
+        self.write_appender = WriteAppender(self.log, self.machine, self.encode_for_log)
         self.write_queue = WriteQueue(context.runtime.get_time, self.log.has_lagging_member)
         # The uncommitted writes that this member has appended whole, by request key and row keys.
         self.appended_writes: dict[tuple[bytes, bytes], AppendedWrite] = {}

@@ -28,7 +28,7 @@ from topicring.raft.core.tracker import GroupTracker
 
 # The followers can commit without the leader's disk, but its unsynced entries stay in memory.
 _MAX_SYNC_LAG_BYTES = 256 << 20
-_MAX_ROUTINE_BYTES = 4096
+_MAX_ROUTINE_BYTES = 64 << 10
 # How often members are asked for their clocks while a commit waits for a deadline to pass.
 _READING_INTERVAL = 0.1
 _READING_LEAD = 0.2  # A round trip, so that the readings are there when the lease expires.

@@ -95,7 +95,8 @@ class Copier:
         if not writes:
             return 0
         # A request without a record was rejected, or has an issue time that Seal expires.
-        record_groups = self._export_records({write.request_key for write in writes})
+        request_keys = {key for write in writes for key in write.list_request_keys()}
+        record_groups = self._export_records(request_keys)
         keys = await self._runtime.run_in_worker(lambda: _collect_keys(writes, interval))
         row_bytes = sum(write.rows.byte_count for write in writes if write.rows)
         mean_row_bytes = 1 + row_bytes // sum(write.row_count for write in writes)

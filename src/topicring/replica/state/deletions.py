@@ -34,6 +34,8 @@ class RecentDeletions:
         self, index: int, command: DecodedCommand, result: object, names: Iterable[str | GroupId]
     ) -> None:
         """Record an applied command. `names` is its result of `find_affected_names`."""
+        if isinstance(result, list) and names:  # Of a MergedWrite.
+            result = b"".join(each for each in result if isinstance(each, bytes))
         if isinstance(command, Takeover) and result:
             self._floor = index
         elif result is True or (isinstance(result, bytes) and RowOutcome.APPLIED in result):
@@ -66,6 +68,8 @@ def find_affected_names(state: RangeState, command: DecodedCommand) -> Iterable[
         return ()
     if command.publisher is not None:
         return (command.publisher,)
+    if publishers := [each.publisher for each in command.requests if each.publisher is not None]:
+        return publishers  # A MergedWrite has no deletions of both publishers and administrators.
     # An administrator deletes anyone's.
     return dict.fromkeys(state.table.select_keys(command.keys).gather_publishers())
 

@@ -14,7 +14,7 @@ the empty scope, from an administrator or from protocol version 4, matches every
 
 import heapq
 import math
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from itertools import pairwise
 
 import numpy as np
@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 from topicring.index.key_index import hash_keys
 from topicring.model.request_id import ISSUE_TIME_BYTES, get_issue_time_ms
-from topicring.protocol.commands import Write
+from topicring.protocol.commands import MergedRequest, Write
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.protocol.request_records import (
     RECORD_ROW_BYTES,
@@ -228,11 +228,27 @@ class RequestHistory:
         rows = RecordRows(write.keys, outcomes, write.get_digests())
         change_index = log_index if write.changes_keys else 0
         self._add_part(self._get_open_run(), write.request_key, rows, change_index, is_new_request)
+        self.evict_records_after(write)
+
+    def are_requests_new(self, requests: Sequence[MergedRequest]) -> bool:
+        """Return whether their ids differ, and none is expired or has a record in any scope."""
+        prefixes = {request.request_key[:SCOPE_OFFSET] for request in requests}
+        return len(prefixes) == len(requests) and not any(
+            self._find_parts(prefix) or self.is_expired(prefix) for prefix in prefixes
+        )
+
+    def add_request(self, request_key: bytes, rows: RecordRows, change_index: int) -> None:
+        """Record a request for which `are_requests_new` holds."""
+        self._add_part(self._get_open_run(), request_key, rows, change_index, is_new_request=True)
+
+    def evict_records_after(self, write: Write) -> None:
+        """Evict as `write`, which has just been recorded, permits."""
+        max_count = MAX_EVICTIONS_PER_WRITE + len(write.requests)
         last_issue_time_ms, is_strict = write.last_issue_time_ms, True
         if last_issue_time_ms is None:  # A command of protocol version 4.
             last_issue_time_ms = get_issue_time_ms(write.request_key) - RETENTION_MS
             is_strict = False
-        self._evict_records(last_issue_time_ms, MAX_EVICTIONS_PER_WRITE, is_strict)
+        self._evict_records(last_issue_time_ms, max_count, is_strict)
 
     def import_records(self, records: dict[bytes, bytes]) -> None:
         """Add results of `HistoryCapture.export_records`. A row that is recorded already stays."""

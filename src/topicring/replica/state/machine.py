@@ -170,7 +170,7 @@ class RangeMachine:
 
 def apply_command(state: RangeState, command: DecodedCommand, index: int) -> object:
     if isinstance(command, Write):
-        return state.apply_write(command, index)
+        return (state.apply_merged_write if command.requests else state.apply_write)(command, index)
     if isinstance(command, Annotation):
         return None
     if isinstance(command, Eviction):

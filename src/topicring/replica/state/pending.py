@@ -7,7 +7,7 @@ from topicring.protocol.commands import DecodedCommand, Write
 from topicring.protocol.steps import Release
 
 # A write of more rows is checked by itself, so that it is never copied.
-MAX_MERGED_ROWS = 16
+MAX_MERGED_ROWS = 256
 
 
 class PendingCommands(list[DecodedCommand]):

@@ -10,6 +10,7 @@ from topicring.index.compression import Dictionary
 from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest
 from topicring.protocol.commands import Write
+from topicring.protocol.request_records import RecordRows
 from topicring.protocol.steps import Handoff, Incoming, Outgoing, SourcePhase
 from topicring.replica.state.history import MAX_RECORD_ROWS, NOT_APPLIED, RequestHistory
 
@@ -65,6 +66,24 @@ class RangeState:
             remainder = write if len(new) == write.row_count else write.take(new)
             outcomes[new] = np.frombuffer(self._execute_write(remainder, index), np.uint8)
         return outcomes.tobytes()
+
+    def apply_merged_write(self, write: Write, index: int) -> list[bytes | WriteRejection]:
+        """Like `apply_write` for each of `write.requests`. New ones share the table's work."""
+        requests, history = write.requests, self.history
+        if not (write.is_within(self.writable_interval) and history.are_requests_new(requests)):
+            return [self.apply_write(part, index) for part in write.split_requests()]
+        if write.rows is not None:
+            self.table.upsert(write.rows, self.dictionary)
+        results: list[bytes | WriteRejection] = []
+        for request in requests:
+            keys, outcomes = request.gather_keys(write.keys), bytes(len(request.positions))
+            if write.rows is None:
+                outcomes = self.table.delete(keys, request.publisher)
+            rows = RecordRows(keys, outcomes, request.digests)
+            history.add_request(request.request_key, rows, index if write.rows else 0)
+            results.append(outcomes)
+        history.evict_records_after(write)
+        return results
 
     def find_new_rows(self, write: Write) -> NDArray[np.bool_]:
         """Return, for each row of `write`, whether it has no record yet."""

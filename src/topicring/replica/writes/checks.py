@@ -34,7 +34,11 @@ from topicring.protocol.replica_messages import (
 from topicring.replica.replica import Replica
 from topicring.replica.state.history import MAX_RECORD_ROWS, RETENTION_MS
 from topicring.replica.writes.eviction import compute_eviction_time_ms, start_eviction
-from topicring.replica.writes.late_writes import MAX_CLOCK_LEAD_MS, find_superseded_rows
+from topicring.replica.writes.late_writes import (
+    MAX_CLOCK_LEAD_MS,
+    find_superseded_rows,
+    may_precede_recovery,
+)
 from topicring.replica.writes.record_limits import (
     compute_early_margin,
     count_matched_keys,
@@ -84,6 +88,20 @@ def check_write(replica: Replica, request: WriteRequest, write: Write) -> Checke
     else:
         message = Registration(message.request_id, kept.rows.encode())
     return CheckedWrite(_build_command(replica, request, message), write.row_count, kept_rows)
+
+
+def can_merge_write(replica: Replica, request: WriteRequest, write: Write) -> bool:
+    """Return whether `write` may share an entry: `check_write` needs no other keys' writes."""
+    return (
+        isinstance(request, AuthorizedWriteRequest)
+        and request.condition is None
+        and replica.log.configuration.version >= PROTOCOL_VERSION_6
+        and write.kind in (WriteKind.REGISTRATION, WriteKind.DELETION)
+        and not write.is_scope_unknown
+        and not may_precede_recovery(
+            replica.state.history, write, 1000 * replica.log.get_voter_time()
+        )
+    )
 
 
 def compute_max_issue_time_ms(replica: Replica) -> float:

@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 import math
 
-from msgspec.structs import replace
-
 from topicring.curve.interval import KEY_BYTES
 from topicring.model.clocks import MAX_CLOCK_OFFSET
 from topicring.model.descriptor import MAX_PUBLISHER_BYTES
@@ -17,7 +15,7 @@ from topicring.model.keys import are_keys_ascending
 from topicring.model.request_id import (
     REQUEST_ID_BYTES,
 )
-from topicring.protocol.commands import Write, decode_write
+from topicring.protocol.commands import AttributedWrite, Write, decode_write
 from topicring.protocol.replica_messages import (
     BULK_BATCHING_PERIOD,
     DeadlinePassed,
@@ -30,7 +28,7 @@ from topicring.protocol.replica_messages import (
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import AppendedWrite, Replica, wait_for_commit
 from topicring.replica.state.range_state import WriteRejection
-from topicring.replica.writes.checks import build_expiry_error, check_write
+from topicring.replica.writes.checks import build_expiry_error, can_merge_write, check_write
 from topicring.replica.writes.pacing import (
     BULK_BATCHING_PERIOD_PER_PEER,
     PACED_BYTES_PER_SECOND,
@@ -78,7 +76,7 @@ async def commit_write(
             ticket = Ticket(write.scope, is_bulk, cost, start_deadline, deadline)
             if is_bulk:
                 ticket.pacing_duration = _compute_pacing_duration(replica, write, cost)
-            result = await _append_in_turn(context, replica, request, write, ticket)
+            result = await _append_in_turn(context, replica, request, write, ticket, bool(hold))
             if isinstance(result, bytes):
                 # A publisher's markers are read from one range, so no split may spread their load.
                 if write.kind is not WriteKind.MARKER:
@@ -102,6 +100,7 @@ async def _append_in_turn(
     request: WriteRequest,
     write: Write,
     ticket: Ticket,
+    was_held: bool,
 ) -> object:
     """Return the outcomes, a `WriteRejection` or `DeadlinePassed`; None to start again."""
     queue, get_time = replica.write_queue, context.runtime.get_time
@@ -121,6 +120,11 @@ async def _append_in_turn(
         context.authorizer.check_request(
             request, write, replica.state, replica.log.get_voter_time()
         )
+        appender = replica.write_appender
+        if may_merge := was_held and can_merge_write(replica, request, write):
+            appender.prepare_merge(write, ticket.cost)
+        else:
+            appender.flush_writes()
         checked = check_write(replica, request, write)
         if checked.command is None:
             return checked.merge_outcomes(b"")
@@ -128,11 +132,11 @@ async def _append_in_turn(
             replica.small_batcher.release_if_due(0.0)
         else:
             replica.bulk_batcher.release_if_due(MIN_PIGGYBACK_SHARE)
-        encoded = replica.encode_for_log(checked.command)
-        if checked.kept_rows is None and replica.state.dictionary is None:  # Not sealed.
-            time_ms = checked.command.last_issue_time_ms
-            replica.machine.reuse_decoded_write(encoded, replace(write, last_issue_time_ms=time_ms))
-        result = replica.log.submit_command(encoded, is_routine=True)
+        is_whole = checked.kept_rows is None
+        if may_merge and is_whole and isinstance(checked.command, AttributedWrite):
+            result = appender.merge_write(checked.command, write)
+        else:
+            result = appender.append_write(checked.command, write if is_whole else None)
     finally:
         if result is None:
             queue.finish_ticket(ticket, is_committed=False)

@@ -70,7 +70,7 @@ def find_superseded_rows(
     Raise `RequestExpiredError` if the write may be one that a recovery has lost.
     """
     state, history = machine.state, machine.state.history
-    may_be_lost = bool(history.floor) and _may_be_lost(history, write, now_ms)
+    may_be_lost = may_precede_recovery(history, write, now_ms)
     if condition is None and not may_be_lost:
         return None
     condition = condition or _NO_CONDITION
@@ -137,14 +137,17 @@ def _find_records(
     """Like `RequestHistory.find_records`, with the records that the pending writes will add."""
     yield from machine.state.history.find_records(write.keys, after_time_ms, after_index)
     first_key, last_key = write.keys[:KEY_BYTES], write.keys[-KEY_BYTES:]
+    overlapping = (
+        (index, other)
+        for index, command in machine.pending.items()
+        if type(command) is Write
+        and command.keys[:KEY_BYTES] <= last_key
+        and first_key <= command.keys[-KEY_BYTES:]
+        for other in command.split_requests()
+    )
     runs = [RecordRun()]
-    for index, other in machine.pending.items():
-        if (
-            type(other) is Write
-            and other.keys[:KEY_BYTES] <= last_key
-            and first_key <= other.keys[-KEY_BYTES:]
-            and other.request_key != write.request_key
-        ):
+    for index, other in overlapping:
+        if other.request_key != write.request_key:
             if runs[-1].is_full:
                 runs.append(RecordRun())
             outcomes = bytes([_ASSUMED_OUTCOMES.get(other.kind, RowOutcome.FORBIDDEN)])
@@ -172,8 +175,10 @@ def _find_opposing_records(write: Write, records: KeyRecords) -> Mask:
     return is_opposing
 
 
-def _may_be_lost(history: RequestHistory, write: Write, now_ms: float) -> bool:
+def may_precede_recovery(history: RequestHistory, write: Write, now_ms: float) -> bool:
     """Return whether the request floor admits `write`, which may precede the last recovery."""
+    if not history.floor:
+        return False
     issue_time_ms = get_issue_time_ms(write.request_key)
     recovery_time_ms = get_issue_time_ms(history.recovery_floor)
     return (

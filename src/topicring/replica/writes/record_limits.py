@@ -73,12 +73,10 @@ def count_matched_keys(
     }
     span = deletion.get_span()
     for command in pending:
-        if (
-            isinstance(command, Write)
-            and (command.rows, command.publisher) == (None, deletion.publisher)
-            and command.get_span().overlaps(span)
-        ):
-            matched_keys.difference_update(split_keys(command.keys))
+        if isinstance(command, Write) and not command.rows and command.get_span().overlaps(span):
+            for other in command.split_requests():
+                if other.publisher == deletion.publisher:
+                    matched_keys.difference_update(split_keys(other.keys))
     return len(matched_keys)
 
 
