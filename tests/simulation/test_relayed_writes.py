@@ -1,9 +1,11 @@
 import asyncio
 from unittest import mock
 
+from tests.support.simulation.health_steps import register_batch
 from tests.support.simulation.script import define_script_test
 from tests.support.simulation.write_steps import delete_absent_key
 from topicring.coordinator.leader_locator import LeaderLocator
+from topicring.coordinator.writes import MAX_RELAYED_WRITES, RELAYED_WRITE_INTERVAL
 from topicring.model.clocks import LEASE_DURATION
 from topicring.model.errors import InvalidRequestError, OutcomeUnknownError
 from topicring.protocol.replica_messages import RowOutcome
@@ -73,3 +75,17 @@ async def test_write_waits_in_the_group_during_an_election(controller):
     await controller.update_key(controller.get_key(controller.get_interval(own_id)), writer)
     assert controller.exchange.scheduler.now - started_at < 1.06 * LEASE_DURATION
     leader.start()
+
+
+@define_script_test(5, 20)
+async def test_only_frequent_writes_open_a_link_to_the_leader(controller):
+    leader, nodes = (
+        controller.get_voters(controller.get_group_ids()[0])[0],
+        controller.exchange.nodes,
+    )
+    entry = next(node for node in nodes if not node.peer.endpoint.is_connected(leader.info))
+    for interval in (2 * RELAYED_WRITE_INTERVAL, 1):
+        for _ in range(MAX_RELAYED_WRITES + 1):
+            assert await register_batch(controller, entry, row_count=1)
+            await asyncio.sleep(interval)
+        assert entry.peer.endpoint.is_connected(leader.info) == (interval == 1)

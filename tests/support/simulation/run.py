@@ -14,6 +14,7 @@ from tests.support.simulation.cpu import charge_table_operations
 from tests.support.simulation.disk import forbid_unexplained_damage
 from tests.support.simulation.exchange import Exchange
 from tests.support.simulation.gateways import add_random_gateways, check_gateways
+from tests.support.simulation.held_writes import hold_all_writes
 from tests.support.simulation.injector import FaultInjector
 from tests.support.simulation.invariants import check_rollback, check_stored_rows
 from tests.support.simulation.logs import capture_logs
@@ -59,6 +60,7 @@ def run_scenario(scenario, log_stream=None, script=None):
         capture_logs(scheduler, log_stream),
         charge_table_operations(scheduler),
         thresholds,
+        hold_all_writes() if scenario.has_held_writes else contextlib.nullcontext(),
         forbid_unexplained_damage(scheduler),
         forbid_false_mismatches(exchange),
         contextlib.nullcontext() if script else use_short_period(),

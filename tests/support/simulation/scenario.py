@@ -38,6 +38,7 @@ class Scenario:
     metadata_bytes: int = 0  # Added to each row.
     is_metadata_compressible: bool = False
     has_small_files: bool = False  # See small_files.py.
+    has_held_writes: bool = False  # See held_writes.py.
     worker_counts: tuple = ()  # Of the hosts in turn, each with one credential.
     gateway_count: int = 0
     max_bandwidths: tuple = ()  # Of the peers in turn, in bytes a second. 0 for no limit.
@@ -147,6 +148,7 @@ def _draw_operators(scenario):
         scenario,
         trusted_fraction=rng.choice((0.0, 0.7, 1.0)),
         has_cut_off_operator=rng.random() < 0.4,
+        has_held_writes=rng.random() < 0.25,
     )
 
 

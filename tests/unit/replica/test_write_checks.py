@@ -43,8 +43,8 @@ async def test_rejected_entry_of_a_partly_omitted_write_is_not_acknowledged(monk
     replica = mock.Mock(state=Group().state, appended_writes={})
     replica.batching_policy.get_small_period = float
     replica.small_batcher, replica.write_queue = WriteBatcher(float), WriteQueue(float, bool)
-    replica.log.submit_command.return_value = asyncio.get_running_loop().create_future()
-    replica.log.submit_command.return_value.set_result(WriteRejection.EXPIRED)
+    replica.write_appender.append_write.return_value = asyncio.get_running_loop().create_future()
+    replica.write_appender.append_write.return_value.set_result(WriteRejection.EXPIRED)
     replica.machine.captured_writes, replica.log.get_voter_time = None, float
     checked = CheckedWrite(TimedWrite(message, 0), 2, np.array([1]))
     monkeypatch.setattr(commit, "check_write", lambda *_: checked)
