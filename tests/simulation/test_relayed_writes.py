@@ -83,7 +83,9 @@ async def test_only_frequent_writes_open_a_link_to_the_leader(controller):
         controller.get_voters(controller.get_group_ids()[0])[0],
         controller.exchange.nodes,
     )
-    entry = next(node for node in nodes if not node.peer.endpoint.is_connected(leader.info))
+    entry = next(
+        node for node in nodes.values() if not node.peer.endpoint.is_connected(leader.info)
+    )
     for interval in (2 * RELAYED_WRITE_INTERVAL, 1):
         for _ in range(MAX_RELAYED_WRITES + 1):
             assert await register_batch(controller, entry, row_count=1)
