@@ -20,6 +20,7 @@ from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.script import define_script_test, run_script
 from topicring.balancing.placement import SLOW_APPENDS_FAILED_AFTER
 from topicring.health import member_health
+from topicring.membership.leadership.transfer import LeadershipTransfer
 from topicring.model.impairment import Impairment
 from topicring.protocol.steps import Commit
 from topicring.runtime.lag import LAG_MEASUREMENT_DURATION
@@ -352,6 +353,38 @@ async def test_lagging_leader_and_late_voter_stay_while_all_hosts_are_full(contr
         assert not any(map(get_impairment, voters))
     leader.process.set_cpu_share(1.0)
     await asyncio.sleep(3)  # Until the shedding has ended.
+
+
+@define_script_test(7)
+async def test_unresponsive_leader_stays_while_all_hosts_are_full(controller):
+    leader, writer, *_ = get_voters(controller)
+    term = leader.replica.log.term
+    with mock.patch.object(SimulatedRuntime, "get_spare_cpu_time", lambda _: 0.0):
+        async with limit_write_stall(controller, writer):
+            await asyncio.sleep(10)
+            with mock.patch.object(LeadershipTransfer, "_sample_timer", sample_starved_timer):
+                await asyncio.sleep(40)
+    assert leader.replica.log.term == term
+
+
+async def sample_starved_timer(_, delay):
+    await asyncio.sleep(delay)
+    return True, False
+
+
+@define_script_test(7)
+async def test_only_a_hung_disk_is_blamed_while_all_hosts_are_full(controller):
+    leader, writer, *_ = get_voters(controller)
+    with mock.patch.object(SimulatedRuntime, "get_spare_cpu_time", lambda _: 0.0):
+        async with limit_write_stall(controller, writer):
+            await asyncio.sleep(5)
+            leader.drive.hang_writes()
+            await controller.exchange.wait_until(lambda: leader.replica.log._writer._is_writing)
+            await asyncio.sleep(8)
+            assert leader.replica.log.is_leader
+            await asyncio.sleep(6)
+            assert not leader.replica.log.is_leader
+    leader.drive.resume_writes()
 
 
 @pytest.mark.parametrize("delay", [0.5, 2.0, 4.9])

@@ -6,6 +6,7 @@ if two of them have already handed over for that reason, the cause is general, a
 """
 
 import asyncio
+import functools
 import logging
 import math
 import statistics
@@ -50,7 +51,7 @@ VOTER_LAG_RATIO = 5
 # Lag does not show that by itself: the kernel wakes a mostly idle voter promptly on a full host.
 # So a host needs this much spare CPU (see `Runtime.get_spare_cpu_time`) to be a better leader's.
 MIN_SUCCESSOR_SPARE_CPU = 0.5
-# A leader whose host is saturated blames no member for late appends, for this long.
+# A leader whose host is saturated blames no member for late appends or syncs, for this long.
 SATURATION_DURATION = 10.0
 SATURATION_CHECK_PERIOD = 1.0
 LAG_CALL_TIMEOUT = 3.0
@@ -101,7 +102,7 @@ class LeadershipTransfer:
 
     async def report_saturation(self) -> None:
         """If the leader's host is full as well as a member's, the overload is general."""
-        runtime, log = self._runtime, self._log
+        runtime, log, comparison_time = self._runtime, self._log, -math.inf
         while True:
             index = log.last_index
             await asyncio.sleep(SATURATION_CHECK_PERIOD)
@@ -111,6 +112,11 @@ class LeadershipTransfer:
                 )
                 if spare_cpu < SATURATED_SPARE_CPU:
                     log.assume_general_overload(runtime.get_time() + SATURATION_DURATION)
+                # Once this leader is unresponsive, it has no time to ask whether its voters are.
+                if spare_cpu < MIN_SUCCESSOR_SPARE_CPU and runtime.get_time() > comparison_time:
+                    comparison_time = runtime.get_time() + COMPARISON_LIFETIME / 3
+                    for call in (calls := self._request_cpu_reports(PAUSED_LAG_CALL_TIMEOUT)):
+                        call.add_done_callback(functools.partial(self._record_cpu_reports, calls))
 
     def _resign_leadership(self, impairment: Impairment) -> None:
         if impairment.affects_only_leaders:
@@ -249,18 +255,23 @@ class LeadershipTransfer:
         reports = [call.result() for call in calls if call.done() and not call.exception()]
         return reports if 2 * len(reports) > len(self._list_other_voters()) + 1 else []
 
+    def _record_cpu_reports(self, calls: list[asyncio.Future[CpuReport]], *_: object) -> bool:
+        """Return whether the voters that have replied lack the CPU to lead, and remember that."""
+        spare_shares = [report.spare_cpu for report in self._collect_cpu_reports(calls)]
+        if not spare_shares or statistics.median(spare_shares) >= MIN_SUCCESSOR_SPARE_CPU:
+            return False
+        self._voters_starved_until = self._runtime.get_time() + COMPARISON_LIFETIME
+        return True
+
     async def _is_slower_than_voters(self, impairment: Impairment) -> bool:
         if self._have_others_resigned():
             return False
         calls = self._request_cpu_reports(LAG_CALL_TIMEOUT)
         own_lag = await measure_lag(self._runtime)
         await asyncio.gather(*calls, return_exceptions=True)
-        if not (reports := self._collect_cpu_reports(calls)):
+        if not (reports := self._collect_cpu_reports(calls)) or self._record_cpu_reports(calls):
             return False
         voter_lag = statistics.median(report.lag for report in reports)
-        if statistics.median(report.spare_cpu for report in reports) < MIN_SUCCESSOR_SPARE_CPU:
-            self._voters_starved_until = self._runtime.get_time() + COMPARISON_LIFETIME
-            return False
         if impairment is Impairment.CPU_STARVED:
             is_slower = voter_lag < STARVED_LAG < own_lag and own_lag > VOTER_LAG_RATIO * voter_lag
             # A general pause may have ended before the voters began to measure.

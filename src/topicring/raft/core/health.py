@@ -6,7 +6,7 @@ opened. Every write waits for every lease holder, so only a healthy member gets 
 The judgement is relative. Each delay is measured from the moment at which a voter majority had
 synced the entry, and while half of the members are impaired, the cause is taken to be general: a
 member that delays writes is then not renewed, but none is blamed, revoked or replaced. For late
-appends, the same holds while the leader's own host has no spare CPU. A member may take longer
+entries, the same holds while the leader's own host has no spare CPU. A member may take longer
 by as much as it is farther from the leader than that majority.
 """
 
@@ -22,6 +22,7 @@ from topicring.raft.core.tracker import GroupTracker
 MIN_BYTES_PER_SECOND = 1 << 20
 _MAX_APPEND_TIME = 2.0
 _MAX_SYNC_TIME = 20.0  # A checkpoint may be ahead of the entries.
+_HUNG_WRITE_AGE = 10.0
 
 
 class HealthEvaluator:
@@ -70,6 +71,7 @@ class HealthEvaluator:
         """Call before each heartbeat, which tells each member its impairment."""
         local, tracker = self._local, self._tracker
         tracker.own.monitor.reported_impairment = local.reported_impairment
+        tracker.own.monitor.write_age = local.observe_write_age(now)
         members = [tracker.own, *tracker.followers.values()]
         self._update_allowances()
         faults = {}
@@ -89,7 +91,7 @@ class HealthEvaluator:
             impairment = faults[progress] if is_minority else None
             if 2 * len(faulty_hosts) < len(hosts) or len(faulty_hosts) == 1 < len(hosts):
                 impairment = impairment or progress.monitor.link_fault
-            if impairment is Impairment.SLOW_APPENDS and now < self.general_overload_end:
+            if now < self.general_overload_end and _may_be_load(impairment, progress):
                 impairment = None
             is_impaired = impairment is not None or self._is_catching_up(progress)
             progress.monitor.record_impairment(impairment, is_impaired, now)
@@ -158,3 +160,9 @@ class HealthEvaluator:
             delay += min(byte_count / MIN_BYTES_PER_SECOND, _MAX_SYNC_TIME)
             deadline = now + delay + timing.max_sync_lag + local.get_delay_allowance(now)
             progress.monitor.expect_sync(index, deadline)
+
+
+def _may_be_load(impairment: Impairment | None, progress: Progress) -> bool:
+    if impairment is Impairment.SLOW_DISK:
+        return progress.monitor.write_age < _HUNG_WRITE_AGE
+    return impairment is Impairment.SLOW_APPENDS

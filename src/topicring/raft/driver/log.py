@@ -207,7 +207,7 @@ class ReplicatedLog(Driver):
         self._local.is_lagging = is_lagging
 
     def assume_general_overload(self, end_time: float) -> None:
-        """On the leader, assign no impairment for late appends until `end_time`."""
+        """On the leader, assign no impairment for late appends or syncs until `end_time`."""
         if self._node.leader is not None:
             self._node.leader.health.general_overload_end = end_time
 

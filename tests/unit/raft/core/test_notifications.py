@@ -31,7 +31,9 @@ def test_sparse_short_or_distant_stream_is_notified_at_once(gap, write_count, de
 
 
 @pytest.mark.parametrize(
-    ("command", "is_routine"), [(b"control", False), (bytes(66_000), True)], ids=["control", "large"]
+    ("command", "is_routine"),
+    [(b"control", False), (bytes(66_000), True)],
+    ids=["control", "large"],
 )
 def test_other_entry_is_notified_at_once(command, is_routine):
     group = start_stream(gap=0.2)
