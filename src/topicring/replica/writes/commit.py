@@ -121,7 +121,8 @@ async def _append_in_turn(
             request, write, replica.state, replica.log.get_voter_time()
         )
         appender = replica.write_appender
-        if may_merge := was_held and can_merge_write(replica, request, write):
+        has_waited = was_held or ticket.turn is not None
+        if may_merge := has_waited and can_merge_write(replica, request, write):
             appender.prepare_merge(write, ticket.cost)
         else:
             appender.flush_writes()
