@@ -103,6 +103,8 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Peer transport: TLS layer, timers, coalescing and clock samples](peer-transport.md)
 - [Overload that sustains itself](retry-storms.md)
 - [A bounded topology](topology.md)
+- [Proxies, gateways and NAT](gateways.md)
+- [Limiting the bandwidth of copies](bandwidth-limit.md)
 
 ## Trust
 
