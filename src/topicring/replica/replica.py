@@ -33,7 +33,7 @@ from topicring.replica.state.range_state import RangeState
 from topicring.replica.verification import RowVerifier
 from topicring.replica.writes.appender import WriteAppender
 from topicring.replica.writes.batching import WriteBatcher
-from topicring.replica.writes.pacing import MIN_PACED_QUERY_RATE, BatchingPolicy
+from topicring.replica.writes.pacing import MIN_PACED_QUERY_RATE, BatchingPolicy, BulkPacer
 from topicring.replica.writes.queue import WriteQueue
 from topicring.replica.writes.record_limits import RecordLimiter
 from topicring.runtime.tasks import Signal, TaskSet
@@ -96,7 +96,12 @@ class Replica:
         self.small_batcher = WriteBatcher(context.runtime.get_time)
         self.bulk_batcher = WriteBatcher(context.runtime.get_time)
         self.write_appender = WriteAppender(self.log, self.machine, self.encode_for_log)
-        self.write_queue = WriteQueue(context.runtime.get_time, self.log.has_lagging_member)
+        pacer = BulkPacer(context.runtime, context.endpoint.overload)
+        self.write_queue = WriteQueue(
+            context.runtime.get_time,
+            self.log.has_lagging_member,
+            lambda cost: pacer.pace_write(cost) if self.is_serving_queries else 0.0,
+        )
         # The uncommitted writes that this member has appended whole, by request key and row keys.
         self.appended_writes: dict[tuple[bytes, bytes], AppendedWrite] = {}
         self.write_meter = RateMeter(context.runtime.get_time())

@@ -9,8 +9,11 @@ from tests.support.fake_coordinator import run_in_virtual_time
 from tests.support.lagging_runtime import LaggingRuntime
 from topicring.replica.writes.pacing import (
     MAX_SMALL_BATCHING_PERIOD,
+    MIN_PACED_BYTES_PER_SECOND,
+    PACED_BYTES_PER_SECOND,
     SMALL_BATCHING_PERIOD,
     BatchingPolicy,
+    BulkPacer,
     compute_small_batching_period,
 )
 
@@ -41,3 +44,22 @@ def test_busy_host_extends_the_batching_period():
         runtime.get_time.return_value, runtime.get_host_busy_time.return_value = time, busy_time
         periods.append(policy.get_small_period())
     assert periods == pytest.approx([0.025, 0.025, 0.25, 0.125, 0.025])
+
+
+def test_bulk_rate_falls_while_the_loop_lags_and_recovers_afterwards():
+    runtime, overload, cost = mock.Mock(), mock.Mock(), 10_000
+    runtime.get_time.return_value = 0.0
+    pacer = BulkPacer(runtime, overload)
+
+    def offer_writes(lag, duration):
+        """Offer 100 KB a second, and return the rate that the pacer then allows."""
+        overload.sustained_lag, end_time = lag, runtime.get_time() + duration
+        while runtime.get_time() < end_time:
+            runtime.get_time.return_value += max(pacing := pacer.pace_write(cost), 0.1)
+        return cost / pacing
+
+    assert offer_writes(0.002, 10) == pytest.approx(PACED_BYTES_PER_SECOND)
+    assert 40_000 < offer_writes(0.01, 1.6) < 60_000
+    assert offer_writes(0.01, 10) == pytest.approx(MIN_PACED_BYTES_PER_SECOND)
+    assert offer_writes(0.005, 10) == pytest.approx(MIN_PACED_BYTES_PER_SECOND)
+    assert offer_writes(0.0, 60) == pytest.approx(PACED_BYTES_PER_SECOND)

@@ -106,10 +106,10 @@ async def test_small_writes_and_other_publishers_pass_an_overloading_publisher()
 
 
 @run_in_virtual_time
-async def test_paced_writes_are_spaced_and_refused_beyond_their_deadline():
+async def test_paced_writes_pass_in_bursts_and_are_refused_beyond_their_deadline():
     log = Log(1e9)
     results = await log.offer_writes(60, 3, 20_000, timeout=5.0, pacing_duration=1.0)
-    assert [delay for _, delay in results[:3]] == pytest.approx([0, 2 / 3, 4 / 3], abs=0.05)
+    assert [delay for _, delay in results[:3]] == pytest.approx([0, 0, 4 / 3], abs=0.05)
     assert set(list_outcomes(results)) == {"committed", "refused"}
     assert 20 <= list_outcomes(results).count("committed") <= 25
 

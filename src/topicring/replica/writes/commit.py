@@ -31,7 +31,6 @@ from topicring.replica.state.range_state import WriteRejection
 from topicring.replica.writes.checks import build_expiry_error, can_merge_write, check_write
 from topicring.replica.writes.pacing import (
     BULK_BATCHING_PERIOD_PER_PEER,
-    PACED_BYTES_PER_SECOND,
     compute_limited_row_rate,
     compute_write_cost,
 )
@@ -74,8 +73,9 @@ async def commit_write(
                 continue
             start_deadline = min(deadline, request.start_deadline - clock_offset)
             ticket = Ticket(write.scope, is_bulk, cost, start_deadline, deadline)
-            if is_bulk:
-                ticket.pacing_duration = _compute_pacing_duration(replica, write, cost)
+            if is_bulk and replica.is_growth_limited:
+                row_rate = compute_limited_row_rate(replica.state.table.row_count)
+                ticket.pacing_duration = write.row_count / row_rate
             result = await _append_in_turn(context, replica, request, write, ticket, bool(hold))
             if isinstance(result, bytes):
                 # A publisher's markers are read from one range, so no split may spread their load.
@@ -162,14 +162,6 @@ def _get_batching_period(replica: Replica, request: WriteRequest) -> float:
         return BULK_BATCHING_PERIOD
     peer_count = len(replica.range_map.routes) * len(replica.log.configuration.members)
     return min(max(period, BULK_BATCHING_PERIOD_PER_PEER * peer_count), BULK_BATCHING_PERIOD)
-
-
-def _compute_pacing_duration(replica: Replica, write: Write, cost: int) -> float:
-    duration = cost / PACED_BYTES_PER_SECOND if replica.is_serving_queries else 0.0
-    if replica.is_growth_limited:
-        row_rate = compute_limited_row_rate(replica.state.table.row_count)
-        return max(duration, write.row_count / row_rate)
-    return duration
 
 
 def _get_wall_time(context: ReplicaContext, replica: Replica) -> float:

@@ -25,6 +25,12 @@ HOST_LOAD_PERIOD = 1.0
 # arrive one at a time. See journal/event-loop-stalls.md.
 MIN_PACED_QUERY_RATE = 10.0
 PACED_BYTES_PER_SECOND = 6 << 20
+# That rate halves in each period in which the leader's loop lags, before any read is shed, and
+# grows while it does not. See journal/write-congestion.md.
+MIN_PACED_BYTES_PER_SECOND = 16 << 10
+PACING_PERIOD = 1.5
+PACING_GROWTH_PER_SECOND = 1.15
+MAX_PACING_DURATION = 3.0  # Of one write, so that the lane soon notices the end of a shortage.
 _MIN_ROW_COST = 192  # Applying a smaller row, or deleting one, takes as long as this many bytes.
 _ENTRY_COST = 128
 
@@ -72,3 +78,26 @@ class BatchingPolicy:
             self._period = compute_small_batching_period(lag, self._busy_share)
             self._period_expiry = now + SAMPLE_INTERVAL
         return self._period
+
+
+class BulkPacer:
+    """Gives queries priority over bulk writes, whose publishers would retry through any refusal."""
+
+    def __init__(self, runtime: Runtime, overload: OverloadMonitor) -> None:
+        self._runtime = runtime
+        self._overload = overload
+        self._rate = float(PACED_BYTES_PER_SECOND)
+        self._period_start, self._period_cost = runtime.get_time(), 0
+
+    def pace_write(self, cost: int) -> float:
+        """Return the seconds by which a write of `cost`, which is released now, delays the next."""
+        now, lag = self._runtime.get_time(), self._overload.sustained_lag
+        if (duration := now - self._period_start) >= PACING_PERIOD:
+            if lag >= SHORTAGE_LAGS[1]:
+                self._rate = min(self._rate, self._period_cost / duration) / 2
+            elif lag <= SHORTAGE_LAGS[0]:
+                self._rate *= PACING_GROWTH_PER_SECOND ** min(duration, 60)
+            self._rate = min(max(self._rate, MIN_PACED_BYTES_PER_SECOND), PACED_BYTES_PER_SECOND)
+            self._period_start, self._period_cost = now, 0
+        self._period_cost += cost
+        return min(cost / self._rate, MAX_PACING_DURATION)

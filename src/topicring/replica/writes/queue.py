@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from topicring.model.errors import OverloadedError
 from topicring.protocol.replica_messages import CONGESTION_MESSAGE
 from topicring.raft.core.window import SendWindow
+from topicring.replica.writes.batching import FULL_BATCH_BYTES
 from topicring.replica.writes.congestion import CongestionMeter
 from topicring.transport.calls import fail_future
 
@@ -27,8 +28,8 @@ GUARANTEED_WINDOW_SHARE = 0.25
 # A write is released only with this multiple of its expected commit latency left. An error here
 # gives an unknown outcome.
 LATENCY_MARGIN = 1.5
-# Paced writes that take this long together are released at once, and so share an append.
-PACING_BURST_DURATION = 0.03
+# Paced writes are released in bursts of a full batch, or of this long, and so share an append.
+MAX_BURST_DURATION = 1.0
 # A member that is behind gets the same share of a full link as any other, and would stay behind.
 # So a congested lane pauses for it: until the window has drained, and a little longer.
 CATCH_UP_PAUSE = QUEUE_DURATION + 0.5
@@ -57,7 +58,8 @@ class _Lane:
 
     def __init__(self) -> None:
         self.in_flight_cost = 0
-        self.paced_until = -math.inf
+        self.paced_until = -math.inf  # The released writes have used the lane's rate until then.
+        self.resume_time = -math.inf
         self.queued_costs: Counter[bytes] = Counter()
         self.meter = CongestionMeter()
         self._heap: list[tuple[int, int, Ticket]] = []
@@ -97,8 +99,13 @@ class _Lane:
 
 class WriteQueue:
     def __init__(
-        self, get_time: Callable[[], float], has_lagging_member: Callable[[], bool]
+        self,
+        get_time: Callable[[], float],
+        has_lagging_member: Callable[[], bool],
+        pace_bulk_write: Callable[[int], float] = lambda _: 0.0,
     ) -> None:
+        """`pace_bulk_write` gets the cost of each released one, and returns its least pacing."""
+        self._pace_bulk_write = pace_bulk_write
         self._get_time = get_time
         self._has_lagging_member = has_lagging_member
         self._window = SendWindow(QUEUE_DURATION, MIN_WINDOW_BYTES)
@@ -112,7 +119,7 @@ class WriteQueue:
         Unless this raises, `finish_ticket` must follow.
         """
         lane, now = self._lanes[ticket.is_bulk], self._get_time()
-        if not lane.queued_costs and self._has_capacity(ticket) and lane.paced_until <= now:
+        if not lane.queued_costs and self._has_capacity(ticket) and lane.resume_time <= now:
             lane.meter.end_backlog()
             self._release_ticket(ticket, lane, now)
             return
@@ -143,12 +150,13 @@ class WriteQueue:
                 self._pause_for_catch_up(lane, now)
         else:
             lane.paced_until -= ticket.pacing_duration
+            lane.resume_time -= ticket.pacing_duration
         self._release_tickets(now)
 
     def _pause_for_catch_up(self, lane: _Lane, now: float) -> None:
-        is_due = lane.paced_until + CATCH_UP_PERIOD < now and lane.meter.get_rate(now) < math.inf
+        is_due = lane.resume_time + CATCH_UP_PERIOD < now and lane.meter.get_rate(now) < math.inf
         if is_due and self._has_lagging_member():
-            lane.paced_until = now + CATCH_UP_PAUSE
+            lane.resume_time = now + CATCH_UP_PAUSE
 
     def _has_capacity(self, ticket: Ticket) -> bool:
         lane_cost, max_bytes = self._lanes[ticket.is_bulk].in_flight_cost, self._window.max_bytes
@@ -165,8 +173,8 @@ class WriteQueue:
     def _release_tickets(self, now: float) -> None:
         for lane in self._lanes:
             while lane.queued_costs and self._has_capacity(ticket := lane.get_next_ticket()):
-                if lane.paced_until > now:
-                    self._arm_pacing_timer(lane.paced_until - now)
+                if lane.resume_time > now:
+                    self._arm_pacing_timer(lane.resume_time - now)
                     break
                 lane.remove_ticket(ticket)
                 if ticket.turn is None or ticket.turn.done():
@@ -181,9 +189,12 @@ class WriteQueue:
         lane.in_flight_cost += ticket.cost
         self._in_flight_cost += ticket.cost
         ticket.release_time, ticket.in_flight_cost = now, self._in_flight_cost
-        if ticket.pacing_duration:
-            start_time = max(lane.paced_until, now - PACING_BURST_DURATION)
-            lane.paced_until = start_time + ticket.pacing_duration
+        if ticket.is_bulk:
+            ticket.pacing_duration = max(ticket.pacing_duration, self._pace_bulk_write(ticket.cost))
+        if duration := ticket.pacing_duration:
+            burst_duration = min(duration * FULL_BATCH_BYTES / ticket.cost, MAX_BURST_DURATION)
+            lane.paced_until = max(lane.paced_until, now - burst_duration) + duration
+            lane.resume_time = lane.paced_until + burst_duration if lane.paced_until > now else now
 
     def _expire_ticket(self, ticket: Ticket) -> None:
         """Without a measured rate, the cause is a stall, which another attempt may outlast."""
