@@ -36,7 +36,7 @@ logger = logging.getLogger(__name__)
 # The period grows with the range, which bounds the share of a core that the hashes take.
 MIN_PERIOD = 120.0
 MAX_PERIOD = 6 * 3600.0
-PERIOD_PER_BYTE = 120.0 / (1 << 20)
+PERIOD_PER_BYTE = 300.0 / (1 << 20)
 DELAY_SHARE = 0.75  # Of the period. The rest is for the check itself.
 # After each page, a member pauses for this multiple of its duration: all members hash at once.
 PAUSE_FACTOR = 9
