@@ -24,10 +24,11 @@ and the check on and off in the running peers, alternately, on a shared machine.
 
 | Write | Without | Recomputing every id | Recomputing at most 16 ids of a write |
 |---|---|---|---|
-| Single row (60 pairs) | 3.2 ms | -0.3% ± 0.9 | SINGLE |
-| Bulk, short payloads (30 pairs) | 46 µs a row | +5.8% ± 3.0 | BULK1 |
-| Bulk, 600-byte metadata (20 pairs) | 86 µs a row | +3.3% ± 2.2 | BULK2 |
+| Single row (60 pairs) | 3.2 ms | -0.3% ± 0.9 | +2.4% ± 0.9 |
+| Bulk, short payloads (30 pairs) | 46 µs a row | +5.8% ± 3.0 | +0.8% ± 2.8 |
+| Bulk, 600-byte metadata (20 pairs) | 86 µs a row | +3.3% ± 2.2 | -1.0% ± 3.3 |
 
+The two columns are separate runs, and a single row takes the same path in both, so its figures show the spread.
 The guess was that every id would fit the budget of 3%. It did not: by itself the check took 1.4 and 3.0 µs a row, and now takes 0.19 and 0.33.
 A bug that computes ids wrongly does so for many rows, so a sample finds it. Every row's publisher is still checked.
 
@@ -63,7 +64,16 @@ A new peer may be the only holder of its institution's certificate, so the leade
 A check that is an ordinary command would have been harmful. The rules for forks and old copies ask whether a log has any command that the other lacks,
 so an idle fork would have become a dispute for an operator after one period. The two entries therefore have a prefix that the Raft log ignores for that purpose.
 
-An idle peer uses about 80 ms of CPU a minute. A check every 90 s for each MiB adds under 1 ms to that. It does not follow the file scrub's
+The check does not follow the file scrub's
 position, because members scrub different files at different times, and a capture that lasted for a whole pass would keep replaced segments for hours.
 
-RESULTS
+The first period, 2 minutes for each MiB, assumed the speed in memory. With 97 MiB of compressed payloads in files, a check took each of 5 peers 695, 759 and 695 ms
+of CPU, or 7 ms for each MiB. The period is now 5 minutes for each MiB, and checks start after three quarters of it. That range then adds 2.6 ms a minute to the
+80 to 140 of an idle peer. Hashing the stored digests of cold payloads would be cheaper, but would miss a merge or a dictionary that garbles them.
+
+While that range was hashed, with all peers on 4 shared cores, the median query took 2.2, 1.9 and 1.7 ms, against 2.4, 1.7 and 1.8 between checks.
+The 99th percentile was 18, 9.8 and 2.9 ms, against 13, 5.1 and 3.0, as other load ended. So a busy host may have a longer tail for the minute of a check.
+
+False alarms: none in 36,000 comparisons of 144 simulated runs, with a period of 3 s, 2,500 handoff steps, and each kind of recovery and rollback.
+The simulator has no stored data of earlier releases. So 10 real peers of release 0.5.0 were upgraded one at a time under writes, and none was blamed.
+A row was then changed in both leaders. They stopped after 2.6 s, and were ready again after 9 s, with no failed write.
