@@ -44,6 +44,7 @@ _COLD_READ_WORK = 300  # Of a cached payload.
 _DISK_READ_WORK = 3_000  # More, for each payload that was not.
 _PAGE_ROW_WORK = 40  # Of ordering and encoding a row of a page after the first.
 _PROJECTION_WORK = 100
+_LISTED_ROW_WORK = 2
 _MAX_PAGE_GROWTH = 8
 _MAX_PAGE_ROWS = 1 << 16
 # A page's payloads are read in parts of about k rows, so that few are read in vain.
@@ -249,12 +250,18 @@ class TableView:
         """Search only rows that may satisfy `clauses`. Return the work to exclude more of them."""
         filtered, unindexed, skipped_work = list(self._unfiltered), [], 0
         total_rows = sum(len(segment.states) for segment in self._segments)
+        first_work, narrowed_rows, listed_count = self.work, 0, 0
         for index, segment in enumerate(self._segments if clauses else ()):
             if (row_count := len(segment.states)) >= MIN_INDEXED_ROWS:
                 budget = block_budget * row_count // total_rows
                 lookup = RowLookup(segment, budget, may_block, self._add_work)
                 filtered[index] = lookup.narrow_segment(filtered[index], clauses)
                 skipped_work += lookup.skipped_work
+                listed_rows, narrowed_rows = filtered[index].listed_rows, narrowed_rows + row_count
+                listed_count += 0 if listed_rows is None else len(listed_rows)
+                work = self.work - first_work + _LISTED_ROW_WORK * listed_count
+                if first_work + work * total_rows // narrowed_rows > self._final_work:
+                    raise _WorkLimitError  # The other segments will be alike, so waste no more.
                 if lookup.needed_index:
                     unindexed.append(segment)
                     build_work = segment.payload_bytes // _BUILD_BYTES_PER_WORK

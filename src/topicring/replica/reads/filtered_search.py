@@ -1,6 +1,6 @@
 """Serves batches, and queries with options, without holding the event loop.
 
-A single query gets one slice of work in its handler. Anything longer runs on a frozen view of the
+A single query gets two slices of work in its handler. Anything longer runs on a frozen view of the
 table: in slices, or in a worker thread if one query alone exceeds a slice. A view's radii are not
 known when it is taken, so it first waits briefly for every pending write. If one takes longer, the
 queries are searched without it, and only those whose hits it could change wait further.
@@ -38,6 +38,8 @@ from topicring.storage.errors import CorruptDataError, DiskFailedError
 
 # In the units of `index.view`: 0.5 to 1 ms.
 SLICE_WORK = 30_000
+# As much as the payload reads of a plain query. A search beyond it starts again in the thread.
+HANDLER_SLICE_COUNT = 2
 # Each view holds a byte for each row, and keeps merged segments from being freed.
 MAX_VIEW_COUNT = 32
 RESERVED_VIEW_COUNT = 4  # These count as free only for a client that holds none.
@@ -138,7 +140,9 @@ class FilteredSearchService:
         state.table.is_filtered |= any(request.filters.values())
         if len(request.queries) == 1:
             query = _restore_query(request, 0)
-            if filtered_hits := state.table.try_search(query, interval, SLICE_WORK):
+            if filtered_hits := state.table.try_search(
+                query, interval, HANDLER_SLICE_COUNT * SLICE_WORK
+            ):
                 encoded_hits, radius = filtered_hits
                 if pending and may_change_hits(
                     state, pending, query.vector, HITS_DECODER.decode(encoded_hits), radius
