@@ -8,8 +8,6 @@ is, so a wide round waits for one of its client's slots.
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from msgspec.structs import replace
-
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.fair_queue import Flow
 from topicring.coordinator.fanout import Fanout
@@ -18,7 +16,7 @@ from topicring.curve.interval import Interval
 from topicring.model.descriptor import get_source_field
 from topicring.model.errors import InvalidRequestError, OverloadedError
 from topicring.model.filters import Filter
-from topicring.model.query import ClientQuery, Query
+from topicring.model.query import ClientQuery, Query, Version5Query
 from topicring.model.ring import RangeRecord, get_live_members
 from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.replica_messages import (
@@ -72,11 +70,17 @@ def build_select_request(
     client_id: int,
 ) -> ClientSelectRequest:
     """A member of release 0.5 returns whole payloads, so the entry peer applies `fields` too."""
-    has_fields = any(query.fields is not None for query, _ in queries)
-    if has_fields and record.protocol_version < PROTOCOL_VERSION_6:
-        queries = [(replace(query, fields=None), number) for query, number in queries]
+    sent: list[Any] = queries
+    if record.protocol_version < PROTOCOL_VERSION_6:
+        sent = [(_convert_to_version_5(query), number) for query, number in queries]
     version = record.generation, record.configuration_index
-    return ClientSelectRequest(interval, queries, filters, version, timeout, False, client_id)
+    return ClientSelectRequest(interval, sent, filters, version, timeout, False, client_id)
+
+
+def _convert_to_version_5(query: Query) -> Version5Query:
+    if query.facets:  # Only a member of release 0.5 that is not live can get it, and refuses it.
+        return query
+    return Version5Query(query.vector, query.k, query.radius, query.is_distinct, query.after)
 
 
 class FilteredSearchPlan(SearchPlan):

@@ -22,6 +22,7 @@ from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.method import Method
 from topicring.protocol.replica_messages import (
     SEARCH,
+    FieldSearchRequest,
     RawHit,
     SearchReply,
     SearchRequest,
@@ -130,7 +131,7 @@ class SearchPlan(Coverage):
             timeout,
         )
         if self.query.fields is not None and record.protocol_version >= PROTOCOL_VERSION_6:
-            request.fields = self.query.fields
+            return FieldSearchRequest(**msgspec.structs.asdict(request), fields=self.query.fields)
         return request
 
     def accept_reply(self, interval: Interval, reply: Any) -> None:

@@ -10,13 +10,8 @@ from topicring.model.filters import Field, Filter
 UNSENT_VALUES = b"?"
 
 
-class Query(
-    msgspec.Struct,
-    frozen=True,
-    array_like=True,
-    omit_defaults=True,
-    forbid_unknown_fields=True,
-    gc=False,
+class Version5Query(
+    msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False
 ):
     vector: bytes  # Canonical little-endian float32.
     k: int
@@ -24,7 +19,11 @@ class Query(
     is_distinct: bool = False  # Only the first qualifying descriptor of each source.
     after: tuple[float, bytes] | None = None  # A (distance, key) that every hit must exceed.
     filter: Filter = ()
-    # These two need protocol version 6, and change only the hits' payloads.
+
+
+class Query(Version5Query, frozen=True, gc=False):
+    """Protocol version 5 refuses its two fields even if unset. They change only the payloads."""
+
     fields: tuple[str, ...] | None = None  # The top-level metadata keys that a payload keeps.
     facets: tuple[Field, ...] = ()  # A payload becomes a line with the JSON text of each.
 

@@ -35,9 +35,7 @@ class LeaseClaim(msgspec.Struct, array_like=True, gc=False):
     reading: ClockReading | None  # The replica's, from after the request arrived.
 
 
-class SearchRequest(
-    msgspec.Struct, array_like=True, omit_defaults=True, gc=False, forbid_unknown_fields=True
-):
+class SearchRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     vector: bytes  # Canonical little-endian float32.
     k: int
     radius: float  # In the metric's distance, inclusive; infinite if unknown.
@@ -49,11 +47,16 @@ class SearchRequest(
     configuration_index: int
     timeout: float
     is_quorum_read: bool = False  # The replica must not use its lease.
-    fields: tuple[str, ...] | None = None  # As in a `Query`. From protocol version 6 on.
 
     @property
     def interval(self) -> Interval:
         return Interval(self.start, self.end)
+
+
+class FieldSearchRequest(SearchRequest, gc=False):
+    """From protocol version 6 on, which decodes a `SearchRequest` as this too."""
+
+    fields: tuple[str, ...] | None = None  # As in a `Query`.
 
 
 class SearchReply(msgspec.Struct, array_like=True, tag=1, gc=False):
@@ -294,7 +297,7 @@ CONGESTION_MESSAGE = "the range gets more writes than it can commit before this 
 WriteResult = WriteReply | DeadlinePassed | Redirect
 
 SEARCH: Method[SearchRequest, SearchReply | Redirect] = Method(
-    20, SearchRequest, SearchReply | Redirect, may_forward=True
+    20, FieldSearchRequest, SearchReply | Redirect, may_forward=True
 )
 # Release 0.5.0 sends it to a peer whose record still has protocol version 4.
 SELECT: Method[SelectRequest, SelectReply | Redirect] = Method(

@@ -35,6 +35,7 @@ from topicring.protocol.replica_messages import (
     CountRequest,
     DeletionCheckReply,
     DeletionCheckRequest,
+    FieldSearchRequest,
     Landmarks,
     LogPosition,
     MarkerReply,
@@ -132,7 +133,7 @@ class ReplicaService:
     def _handle_search(
         self, request: SearchRequest, sender: Sender
     ) -> SearchReply | Redirect | Awaitable[SearchReply | Redirect]:
-        if (fields := request.fields) is not None:
+        if type(request) is FieldSearchRequest and (fields := request.fields) is not None:
             request.fields = None
             return restrict_reply(self._handle_search(request, sender), fields)
         replica = self.replica
