@@ -72,6 +72,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 ## Membership and balancing
 
 - [Balancing policy](balancing-policy.md)
+- [Peers of unequal capacity](unequal-capacities.md)
 - [Founding with thousands of peers](founding.md)
 - [A founding ticket outside the exchange directory](founding-ticket.md)
 - [Gossip](gossip.md)

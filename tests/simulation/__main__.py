@@ -49,6 +49,9 @@ def run_seed(overrides, is_logging, seed):
     "--workers", "worker_counts", callback=parse_counts, help="Of each host, such as 3,3,1,1,1."
 )
 @click.option(
+    "--min-capacity", "min_capacity_bytes", type=click.IntRange(0), help="Bytes; 0: equal peers."
+)
+@click.option(
     "--institutions", "institution_count", type=click.IntRange(0), help="0: one for each host."
 )
 @click.option("--gateways", "gateway_count", type=click.IntRange(0), help="Beside the peers.")

@@ -7,7 +7,7 @@ import numpy as np
 from tests.simulation.load.traffic import Traffic
 from tests.support.simulation.run import run_scenario
 from tests.support.simulation.scenario import build_plain_scenario
-from topicring.balancing.view import compute_range_count
+from topicring.balancing.counts import compute_range_count
 from topicring.bench.workload import DIMENSIONS, format_source, generate_topics, generate_vectors
 from topicring.cluster.manifest import build_manifest
 from topicring.model.batch import build_batch

@@ -12,8 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from topicring.balancing.ranges import FILL_RATIO, is_oversized
-from topicring.balancing.view import RingView
+from topicring.balancing.view import FILL_RATIO, MIN_EXCESS_ROWS, RingView
 from topicring.curve.tiles import MAX_TILE_RATIO, Tiles
 
 # Sizes relative to the mean. If a range between its goals would exceed this, the data does not
@@ -107,9 +106,9 @@ def _limit_moves(
         goal_positions, list(map(tiles.compute_position, edges)), rows_below
     )
     estimated_sizes = np.diff(rows_below_goals)
-    if is_oversized(view, estimated_sizes.max(), MAX_ESTIMATED_RATIO):
-        return
     distances, mean_size = np.abs(rows_below_goals - rows_below), view.mean_size
+    if estimated_sizes.max() > max(MAX_ESTIMATED_RATIO * mean_size, mean_size + MIN_EXCESS_ROWS):
+        return
     goals = tiles.compute_boundaries(view.range_count)
     aligned = set(goals)
     for target, goal in moves:

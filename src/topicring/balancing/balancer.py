@@ -4,10 +4,11 @@ Each leader derives a plan for the whole ring from its own map, and performs onl
 Maps are seconds stale, so an action is taken only after the plan has contained it for some time.
 """
 
+import dataclasses
 import math
 import random
 from collections import Counter
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -18,6 +19,8 @@ from topicring.balancing.alignment import (
     find_split_boundary,
     plan_alignment,
 )
+from topicring.balancing.capacity import TARGET_USE, CapacityModel, measure_sizes
+from topicring.balancing.counts import compute_range_count
 from topicring.balancing.credentials import has_other_credentials
 from topicring.balancing.history import STALL_TIMEOUT, RingHistory
 from topicring.balancing.members import (
@@ -31,6 +34,7 @@ from topicring.balancing.members import (
 from topicring.balancing.partners import PartnerFailures
 from topicring.balancing.placement import REMOVE_AFTER, find_spreading_replacement
 from topicring.balancing.ranges import (
+    BYPASS_RATIO,
     RangeLimits,
     RangePlan,
     is_oversized,
@@ -38,23 +42,21 @@ from topicring.balancing.ranges import (
     plan_ranges,
 )
 from topicring.balancing.regions import plan_region_moves
-from topicring.balancing.view import (
-    MIN_EXCESS_ROWS,
-    RingView,
-    compute_range_count,
-    get_current_records,
-)
+from topicring.balancing.regrouping import RegroupingPlan, plan_regrouping
+from topicring.balancing.view import MAX_USE, MIN_EXCESS_ROWS, RingView, get_current_records
 from topicring.gossip.range_map import RangeMap
 from topicring.model.manifest import Manifest
 from topicring.model.ring import (
     VOTER_COUNT,
     GroupId,
+    Member,
     PeerInfo,
     RangeRecord,
     can_adopt_keys,
     get_live_members,
     would_merge_exclude_peers,
 )
+from topicring.protocol.membership_messages import ClaimRequest
 
 # Seconds for which the plan must contain an action.
 SHIFT_DELAY = 1.0
@@ -69,23 +71,27 @@ REPAIR_DELAY = 1.5
 DONATION_DELAY = 4.0
 WRITE_SPLIT_DELAY = 6.0  # The measured rate needs this long to reflect the previous split.
 REPAIR_MERGE_DELAY = 15.0  # Longer than the restart of a peer.
+REGROUPING_MERGE_DELAY = 4.0
 RELEASE_MERGE_DELAY = 90.0  # Longer than a peer's upgrade. No record shows an announced stop.
 
 PLACEMENT_INTERVAL = 8.0
+PLACEMENT_SAMPLE_SIZE = 50  # The ranges of one check. All of 256 would take 30 ms.
 # The wait after an alignment that changed nothing doubles between these.
 MIN_ALIGNMENT_BACKOFF = 2.0
 MAX_ALIGNMENT_BACKOFF = 300.0
 IDLE_PLANNING_INTERVAL = 4.0  # While the map has no structural change, and no action is pending.
 # Half the width of a cut's window, in which the shortest key prefix becomes the boundary.
-SHIFT_WINDOW = 0.07  # Of the mean size, and at most half of the rows that are handed over.
+SHIFT_WINDOW = 0.07  # Of the fair size, and at most half of the rows that are handed over.
 SPLIT_WINDOW = 0.12  # Of the share that is handed over.
 ALIGNMENT_STEP_SHARE = 0.7  # The window of a step toward a tile boundary begins at this share.
-# Sizes relative to the mean.
+# Sizes relative to the fair size.
 URGENT_SPLIT_RATIO = 1.5  # Above this, a range splits without delay.
 URGENT_MERGE_RATIO = 2.0  # No stale map explains this size, so relocations toward it are urgent.
 LIMITED_SIZE_RATIO = 4.0  # Above this, a range slows bulk writes until it has split.
 # A range of this size must split in any case. So spare groups need not queue for the largest one.
 CLAIMED_SIZE_RATIO = 1.6
+# Above this share of its capacity, a range slows bulk writes while peers are being regrouped.
+MAX_REGROUPING_USE = 0.25
 FULL_GROUP_RATIO = 3  # An empty group of this many times the group size splits without delay.
 
 Side = Literal["low", "high"]
@@ -125,10 +131,12 @@ class Merge:
 class Relocate(Merge):
     """A merge after which the group, with its members and links, claims a part of another range."""
 
+    is_bypass: bool = False  # See `ranges._add_bypasses`.
+
 
 @dataclass(frozen=True)
 class ReleaseMembers(Merge):
-    """A merge of a healthy group, so that its members can repair a group that cannot merge."""
+    """A merge of a healthy group, so that its members can repair or regroup other groups."""
 
 
 @dataclass(frozen=True)
@@ -150,6 +158,7 @@ class Donate:
     member_count: int  # Learners to move to `target`.
     region: str | None = None  # Of those learners, if it matters.
     for_voting: bool = False  # Only learners that are willing to vote.
+    names: frozenset[str] | None = None  # Only these learners, if capacities matter.
 
 
 Action = Shift | Merge | Split | Donate
@@ -184,17 +193,13 @@ def choose_group(
     return view.records[choose_range(view, plan, peer, rng, avoided_ids)]
 
 
-def is_growth_limited(own: RangeRecord, range_map: RangeMap) -> bool:
-    """Return whether the range of `own` is above LIMITED_SIZE_RATIO, in a handoff or not."""
-    sizes = [route.record.load.byte_count for route in range_map.routes]
-    is_large = own.load.byte_count * len(sizes) > LIMITED_SIZE_RATIO * sum(sizes) > 0
-    return is_large and own.load.descriptor_count > MIN_EXCESS_ROWS
-
-
 class Balancer:
     def __init__(self, manifest: Manifest, rng: random.Random) -> None:
         self.is_assigned = False  # Whether the last plan had a part for this group.
         self.partner_failures = PartnerFailures()
+        self.unsuitable_names: frozenset[str] = frozenset()  # See `find_unsuitable_names`.
+        self._fair_share = 1.0  # This range's fair size over the mean.
+        self._is_short_of_room = False
         self._manifest = manifest
         self._rng = rng
         self._map_revision: int | None = None
@@ -208,6 +213,19 @@ class Balancer:
         self._last_alignment: tuple[int, float, float] | None = None  # Generation, time, backoff.
         self._alignment_probability = 1.0
 
+    def is_growth_limited(self, own: RangeRecord, range_map: RangeMap) -> bool:
+        """Return whether bulk writes should wait for the balancing of the range of `own`."""
+        sizes = [route.record.load.byte_count for route in range_map.routes]
+        max_total = LIMITED_SIZE_RATIO * self._fair_share * sum(sizes)
+        is_large = self._is_short_of_room or own.load.byte_count * len(sizes) > max_total > 0
+        return is_large and own.load.descriptor_count > MIN_EXCESS_ROWS
+
+    def is_plan_due(self, range_map: RangeMap, now: float) -> bool:
+        """Return False if `plan_action` would return at once."""
+        has_changed = range_map.structure_revision != self._map_revision
+        is_expired = now >= self._planned_at + IDLE_PLANNING_INTERVAL
+        return has_changed or is_expired or bool(self._proposed_since)
+
     def plan_action(
         self, own: RangeRecord, range_map: RangeMap, now: float, leaving_count: int
     ) -> Action | None:
@@ -218,11 +236,9 @@ class Balancer:
         if not range_map.is_complete or own.load.handoff is not None:
             self.is_assigned = False
             return None
-        revision = range_map.structure_revision
-        is_unchanged = revision == self._map_revision and not self._proposed_since
-        if is_unchanged and now < self._planned_at + IDLE_PLANNING_INTERVAL:
+        if not self.is_plan_due(range_map, now):
             return None
-        self._map_revision, self._planned_at = revision, now
+        self._map_revision, self._planned_at = range_map.structure_revision, now
         if gossiped := range_map.get_record(own.group_id):
             # Fresher figures would give a plan that no other leader has. During a load, each
             # leader would take its own range for the largest.
@@ -263,28 +279,47 @@ class Balancer:
         return None
 
     def choose_claim(
-        self, range_map: RangeMap, now: float, avoided_ids: Container[GroupId]
+        self,
+        range_map: RangeMap,
+        now: float,
+        avoided_ids: Container[GroupId],
+        members: Sequence[Member] = (),
+        is_bypass: bool = False,
     ) -> Claim | None:
-        """Return the part of a range that this group, which owns no keys, should ask for."""
+        """Return the part of a range that the group of `members`, without keys, should ask for."""
         if not (records := get_current_records(range_map)):
             return None
         view = RingView(self._manifest, records)
         self._history.update_limits(view, now)
         stalled_ids, sizes = self._history.get_stalled_ids(), view.sizes
+        capacity = view.capacity_model.compute_group_capacity(members)
         indices = [
             index
             for index, record in enumerate(view.records)
             if record.group_id not in avoided_ids and record.group_id not in stalled_ids
         ]
+        min_fair_size = BYPASS_RATIO * TARGET_USE * capacity
+        if is_bypass and (large := [i for i in indices if view.fair_sizes[i] > min_fair_size]):
+            return Claim(view.records[large[-1]], 2, "rows")
+        indices = [index for index in indices if sizes[index] / 2 <= MAX_USE * capacity] or indices
         if hot := [index for index in indices if is_write_hot(view, index)]:
             return Claim(view.records[self._rng.choice(hot)], 2, "writes")
         if not indices:
             return None
-        min_size = min(CLAIMED_SIZE_RATIO * view.mean_size, max(sizes[i] for i in indices))
+        fair_size = max(1.0, max(view.fair_sizes[index] for index in indices))
+        min_size = min(CLAIMED_SIZE_RATIO * fair_size, max(sizes[i] for i in indices))
         indices = [index for index in indices if sizes[index] >= min_size]
         [index] = self._rng.choices(indices, [1 + sizes[index] for index in indices])
-        piece_count = max(2, round(sizes[index] / max(1.0, view.mean_size)))
+        piece_count = max(2, round(sizes[index] / fair_size))
         return Claim(view.records[index], piece_count, "rows")
+
+    def build_claim_cut(self, own: RangeRecord, range_map: RangeMap, request: ClaimRequest) -> Cut:
+        """Return the part of the range of `own` that `request` asks for, as far as it fits."""
+        records = (get_current_records(range_map) | {own.group_id: own}).values()
+        model = CapacityModel(self._manifest.dimensions, records)
+        max_size = TARGET_USE * model.compute_group_capacity(request.claimant.members)
+        max_share = max_size / max(1.0, measure_sizes(records)[own.group_id])
+        return build_split_cut(request.piece_count, request.basis, max_share)
 
     def _propose_actions(
         self, view: RingView, own: RangeRecord, now: float, leaving_count: int
@@ -292,6 +327,10 @@ class Balancer:
         index = view.records.index(own)
         limits = self._history.update_limits(view, now)
         stalled_ids = self._history.get_stalled_ids()
+        regrouping = self._plan_regrouping(view, index, stalled_ids, now)
+        if self._history.is_regrouping(now):
+            # The last split would take the learners that the exchanges need.
+            limits = dataclasses.replace(limits, min_count=limits.min_count - 1)
         plan = plan_ranges(view, limits, stalled_ids)
         quotas = MemberQuotas(view, plan, self._history.are_members_moving(now))
         donations = plan_donations(view, plan, quotas, stalled_ids)
@@ -299,22 +338,29 @@ class Balancer:
         if view.ineligible_voter_count:
             voter_donations = plan_donations(view, plan, quotas, stalled_ids, for_voting=True)
         moves = voter_donations | donations
-        self._history.track_assignments(view, plan, moves, now)
+        self._history.track_assignments(view, plan, [*moves, *regrouping.moves], now)
         self.is_assigned = plan.piece_counts[index] > 1
 
         yield from _propose_repair_merge(
             view, index, donations, leaving_count, self.partner_failures
         )
         yield from _propose_release_merge(view, index, donations)
+        for (donor, recipient), movers in regrouping.moves.items():
+            if donor == index and self._can_donate_to(record := view.records[recipient], now):
+                yield Donate(record, len(movers), names=frozenset(movers)), DONATION_DELAY
         for (donor, recipient), count in moves.items():
             if donor == index and self._can_donate_to(view.records[recipient], now):
                 is_repair = view.voter_slot_counts[recipient] < VOTER_COUNT
                 delay = DONATION_DELAY if view.has_data and not is_repair else REPAIR_DELAY
                 voter_count = voter_donations[donor, recipient]
-                record = view.records[recipient]
-                yield Donate(record, voter_count or count, for_voting=voter_count > 0), delay
+                names = _find_movable_names(view, index, recipient)
+                record, for_voting = view.records[recipient], voter_count > 0
+                yield Donate(record, voter_count or count, None, for_voting, names), delay
                 if is_repair:
                     return
+        is_stable = view.range_count >= limits.min_count and not self._is_ring_changing(view, now)
+        if regrouping.merge and regrouping.merge[0] == index and is_stable:
+            yield ReleaseMembers(view.records[regrouping.merge[1]]), REGROUPING_MERGE_DELAY
         for source, target in plan.merge_targets.items():
             if target == index:
                 # Neighbours of similar size swap roles as they grow, so the delay runs for both.
@@ -330,13 +376,42 @@ class Balancer:
             if not (plan.merge_targets or plan.has_splits or limits.spare_count):
                 for donor, recipient, region in plan_region_moves(view, quotas):
                     if donor == index and self._can_donate_to(view.records[recipient], now):
-                        yield Donate(view.records[recipient], 1, region), DONATION_DELAY
+                        names = _find_movable_names(view, index, recipient)
+                        yield (
+                            Donate(view.records[recipient], 1, region, names=names),
+                            DONATION_DELAY,
+                        )
                         break
             yield from self._propose_placement(view, index, now)
         if plan.is_empty and not limits.is_loading and now >= sum(self._get_alignment_backoff(own)):
             self._alignment_probability = compute_alignment_probability(view, limits.handoff_budget)
             if self._alignment_probability:
                 yield from _propose_alignment(view, index)
+
+    def _plan_regrouping(
+        self, view: RingView, index: int, stalled_ids: Container[GroupId], now: float
+    ) -> RegroupingPlan:
+        """Also update what the group's other tasks need to know of the capacities."""
+        regrouping = plan_regrouping(view, stalled_ids)
+        if regrouping.excluded_names:
+            self._history.record_regrouping(now)
+            names = regrouping.promoted_names | regrouping.excluded_names
+            view.reserve_learners(names, regrouping.supplier_indices)
+        self.unsuitable_names = regrouping.find_unsuitable_names(view, index)
+        size, fair_size = view.sizes[index], view.fair_sizes[index]
+        self._fair_share = fair_size / view.mean_size if view.is_constrained else 1.0
+        is_regrouping = self._history.is_regrouping(now) or regrouping.merge is not None
+        self._is_short_of_room = size > view.max_sizes[index] or (
+            is_regrouping and size > MAX_REGROUPING_USE * view.capacities[index]
+        )
+        return regrouping
+
+    def _is_ring_changing(self, view: RingView, now: float) -> bool:
+        """Return whether peers may be about to become learners."""
+        history = self._history
+        return (
+            view.has_spare_groups or history.is_regrouping(now) or history.are_members_moving(now)
+        )
 
     def _get_alignment_backoff(self, own: RangeRecord) -> tuple[float, float]:
         """Return the time of the last alignment and the wait after it; zeros if `own` changed."""
@@ -355,12 +430,23 @@ class Balancer:
         if now < self._next_placement_check:
             return
         self._next_placement_check = now + PLACEMENT_INTERVAL * self._rng.uniform(0.5, 1.5)
-        if recipients := find_placement_recipients(view, index):
+        indices: Sequence[int] = range(len(view.records))
+        if len(indices) > PLACEMENT_SAMPLE_SIZE:
+            indices = sorted({index, *self._rng.sample(indices, PLACEMENT_SAMPLE_SIZE)})
+        if recipients := find_placement_recipients(view, index, indices):
             recipient = self._rng.choice(recipients)
             # Every group with a suitable learner sees this recipient; about two should respond.
-            is_chosen = self._rng.random() * count_donors(view, recipient) < 2 * len(recipients)
+            donor_count = count_donors(view, recipient, indices)
+            is_chosen = self._rng.random() * donor_count < 2 * len(recipients)
             if is_chosen and self._can_donate_to(view.records[recipient], now):
-                yield Donate(view.records[recipient], 1), 0.0
+                names = _find_movable_names(view, index, recipient)
+                yield Donate(view.records[recipient], 1, names=names), 0.0
+
+
+def _find_movable_names(view: RingView, donor: int, recipient: int) -> frozenset[str] | None:
+    if not view.is_constrained:
+        return None
+    return frozenset(member.peer.name for member in view.list_movable_learners(donor, recipient))
 
 
 def _propose_repair_merge(
@@ -374,7 +460,11 @@ def _propose_repair_merge(
     donated_count = sum(count for (_, recipient), count in donations.items() if recipient == index)
     records = view.records
     ranks = {
-        neighbour: (failures.rank_partner(records[neighbour]), view.sizes[neighbour])
+        neighbour: (
+            failures.rank_partner(records[neighbour]),
+            not view.can_merge(index, neighbour),
+            view.sizes[neighbour],
+        )
         for neighbour in view.get_neighbours(index)
         if view.is_idle(neighbour)
         and not view.is_leaderless[neighbour]
@@ -419,17 +509,17 @@ def _propose_release_merge(
 
 def _propose_merge(view: RingView, plan: RangePlan, index: int) -> tuple[Merge, float]:
     target = view.records[plan.merge_targets[index]]
-    is_urgent = is_oversized(view, max(view.sizes), URGENT_MERGE_RATIO)
+    is_urgent = any(is_oversized(view, each, URGENT_MERGE_RATIO) for each in range(len(view.sizes)))
     delay = URGENT_MERGE_DELAY if is_urgent else MERGE_DELAY
     if index not in plan.relocating or view.voter_slot_counts[index] < VOTER_COUNT:
         return Merge(target), delay
     if any(is_write_hot(view, awaiting) for awaiting in plan.awaited_counts):
         delay = WRITE_SPLIT_DELAY
-    return Relocate(target), delay
+    return Relocate(target, index in plan.bypassing), delay
 
 
-def build_split_cut(piece_count: int, basis: Basis) -> Cut:
-    share = piece_count // 2 / piece_count
+def build_split_cut(piece_count: int, basis: Basis, max_share: float = 1.0) -> Cut:
+    share = min(piece_count // 2 / piece_count, max_share)
     return Cut("high", share * (1 - SPLIT_WINDOW), share * (1 + SPLIT_WINDOW), basis)
 
 
@@ -451,7 +541,7 @@ def _propose_split(view: RingView, index: int, piece_count: int, is_growing: boo
         return
     if view.has_data:
         # Until the split, new learners copy rows that they will discard.
-        is_urgent = is_oversized(view, view.sizes[index], URGENT_SPLIT_RATIO)
+        is_urgent = is_oversized(view, index, URGENT_SPLIT_RATIO)
         delay = 0.0 if is_urgent else SPLIT_DELAY
     elif len(members) >= FULL_GROUP_RATIO * view.group_size:
         delay = 0.0
@@ -467,7 +557,8 @@ def _propose_split(view: RingView, index: int, piece_count: int, is_growing: boo
 def _propose_shift(view: RingView, index: int, target: int, row_count: float) -> Proposals:
     if target not in view.get_neighbours(index) or not view.is_idle(target):
         return
-    size, margin = view.sizes[index], min(SHIFT_WINDOW * view.mean_size, row_count / 2)
+    tolerance = min(view.tolerances[index], view.tolerances[target])
+    size, margin = view.sizes[index], min(SHIFT_WINDOW * tolerance, row_count / 2)
     side: Side = "low" if target < index else "high"
     cut = Cut(side, (row_count - margin) / size, (row_count + margin) / size, "rows")
     yield Shift(view.records[target], cut), SHIFT_DELAY

@@ -55,7 +55,7 @@ def plan_credential_donations(
                     (groups[donor].members[name], view.live_counts[donor], donor, name)
                     for donor, names in spares.items()
                     for name in names
-                    if group.members[name] < group_count
+                    if group.members[name] < group_count and _can_hold(view, donor, recipient, name)
                 ]
                 if not offers:
                     break
@@ -69,6 +69,13 @@ def plan_credential_donations(
         i for i, group in enumerate(groups) if group.count_spare_slots(group_counts[i]) < 0
     }
     return CredentialPlan(donations, deficient)
+
+
+def _can_hold(view: RingView, donor: int, recipient: int, credential_name: str) -> bool:
+    return not view.is_constrained or any(
+        learner.peer.credential_name == credential_name
+        for learner in view.list_movable_learners(donor, recipient)
+    )
 
 
 def has_other_credentials(view: RingView, index: int) -> bool:

@@ -6,8 +6,10 @@ from collections import deque
 from collections.abc import Collection
 from typing import NamedTuple
 
+from topicring.balancing.capacity import count_required_ranges
+from topicring.balancing.counts import compute_member_limit, compute_range_count
 from topicring.balancing.ranges import TRIGGER_RATIO, RangeLimits, RangePlan
-from topicring.balancing.view import RingView, compute_member_limit, compute_range_count
+from topicring.balancing.view import RingView
 from topicring.model.ring import (
     VOTER_COUNT,
     GroupId,
@@ -22,6 +24,13 @@ SHRINK_WINDOW = 60.0
 JOIN_WINDOW = 1.0  # Peers have stopped joining if their count has had no new peak for this long.
 # Ranges merge only if the ring would have too many even with this many times its peers.
 SHRINK_MARGIN = 1.019
+# Ranges split once the rows outgrow half of the peers. They merge again only if this many times the
+# rows would fit three quarters.
+SPLIT_PEER_SHARE = 0.5
+MERGE_PEER_SHARE = 0.75
+MERGE_ROW_MARGIN = 1.5
+# A group that no spare peer can repair sheds rows after this long, which outlasts a restart.
+REPAIR_SHRINK_DELAY = 120.0
 # The ring is loading while its row count grows by this factor within TRANSIT_WINDOW.
 LOADING_GROWTH = 1.02
 # A value of 2 avoids about half of a bulk load's shifts, but a large ring settles 20-50 s later.
@@ -60,6 +69,7 @@ class _Sample(NamedTuple):
     row_count: int
     eligible_voter_count: int  # The live members that do not avoid voting.
     eligible_member_count: int  # The same of `member_count`.
+    retained_range_count: int  # The ranges that the rows keep from merging.
 
 
 class RingHistory:
@@ -69,6 +79,9 @@ class RingHistory:
         self._waiting_times: dict[tuple[GroupId, int, int], float] = {}
         self._awaiting_ids: set[GroupId] = set()  # Timed only for awaiting a spare group.
         self._last_seen_times: dict[GroupId, float] = {}
+        self._capacities: dict[GroupId, float] = {}  # Of those groups, while it limits the ring.
+        self._incomplete_since: dict[GroupId, float] = {}  # The groups that lack live members.
+        self._regrouping_time = -math.inf
         self._handoff_start_times: dict[tuple[GroupId, HandoffSummary], float] = {}
         self._member_counts: dict[GroupId, int] = {}
         self._arrival_time = -math.inf
@@ -94,6 +107,13 @@ class RingHistory:
         self._member_counts = counts
         eligible_voter_count = live_count - view.ineligible_voter_count
         eligible_member_count = member_count - _count_ineligible_peers(view)
+        required_count = retained_count = 1
+        if view.is_constrained:
+            capacities, row_count = view.peer_capacities, view.row_count
+            required_count = count_required_ranges(capacities, row_count, SPLIT_PEER_SHARE)
+            retained_count = count_required_ranges(
+                capacities, MERGE_ROW_MARGIN * row_count, MERGE_PEER_SHARE
+            )
         samples.append(
             _Sample(
                 now,
@@ -102,23 +122,30 @@ class RingHistory:
                 view.row_count,
                 eligible_voter_count,
                 eligible_member_count,
+                retained_count,
             )
         )
         while samples[0].time < now - SHRINK_WINDOW:
             samples.popleft()
         recent = [sample for sample in samples if sample.time >= now - TRANSIT_WINDOW]
         min_count = min(
-            compute_range_count(view.manifest, max(sample.live_count for sample in recent)),
+            compute_range_count(
+                view.manifest, max(sample.live_count for sample in recent), required_count
+            ),
             max(1, max(sample.eligible_voter_count for sample in recent) // VOTER_COUNT),
             max(1, view.max_group_count),
         )
         peak_count = max(sample.member_count for sample in samples)
-        max_count = compute_range_count(view.manifest, int(SHRINK_MARGIN * peak_count))
+        retained_count = max(sample.retained_range_count for sample in samples)
+        max_count = compute_range_count(
+            view.manifest, int(SHRINK_MARGIN * peak_count), retained_count
+        )
         eligible_peak_count = max(sample.eligible_member_count for sample in samples)
         max_count = min(max_count, _compute_voting_limit(view, peak_count, eligible_peak_count))
         spare_ids = self._find_missing_groups(view, now)
         spare_count = max(0, min(len(spare_ids), max_count - view.range_count))
-        view.add_spare_groups(spare_count)
+        view.add_spare_groups(self._update_capacities(view, spare_ids)[:spare_count])
+        view.shrink_for_repair(self._find_unrepaired_ranges(view, now))
         budget = self._compute_handoff_budget(view, spare_ids if spare_count else set(), now)
         if now < self._update_replay_deadline(view, now):
             budget = 0
@@ -137,6 +164,13 @@ class RingHistory:
 
     def are_members_moving(self, now: float) -> bool:
         return now < self._arrival_time + MOVE_WINDOW
+
+    def record_regrouping(self, now: float) -> None:
+        self._regrouping_time = now
+
+    def is_regrouping(self, now: float) -> bool:
+        """A plan shows no exchange while its peer is between two groups."""
+        return now < self._regrouping_time + TRANSIT_WINDOW
 
     def get_stalled_ids(self) -> set[GroupId]:
         return {key[0] for key, seconds in self._waiting_times.items() if seconds > STALL_TIMEOUT}
@@ -188,6 +222,26 @@ class RingHistory:
             }
         owner_ids = (record.group_id for record in view.records)
         return set(self._last_seen_times).difference(owner_ids, view.split_target_ids.values())
+
+    def _update_capacities(self, view: RingView, spare_ids: set[GroupId]) -> list[float]:
+        """Return the capacities that the groups of `spare_ids` last had."""
+        known = self._capacities
+        self._capacities = {key: known.get(key, max(view.capacities)) for key in sorted(spare_ids)}
+        capacities = list(self._capacities.values())
+        if view.is_constrained:
+            group_ids = (record.group_id for record in view.records)
+            self._capacities.update(zip(group_ids, view.capacities, strict=True))
+        return [min(capacity, max(view.capacities)) for capacity in capacities]
+
+    def _find_unrepaired_ranges(self, view: RingView, now: float) -> list[int]:
+        indices = {
+            view.records[index].group_id: index
+            for index, count in enumerate(view.live_counts)
+            if count < VOTER_COUNT and view.is_constrained
+        }
+        times = self._incomplete_since
+        times = self._incomplete_since = {key: times.get(key, now) for key in indices}
+        return [indices[key] for key, time in times.items() if now >= time + REPAIR_SHRINK_DELAY]
 
     def _update_replay_deadline(self, view: RingView, now: float) -> float:
         """Return the time until which the sizes in the map may be those of old snapshots."""

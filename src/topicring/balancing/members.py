@@ -123,6 +123,7 @@ def plan_donations(
     ) -> None:
         heap = [(quotas.retained[i] - counts[i], i) for i in donors if counts[i] > floors[i]]
         heapq.heapify(heap)
+        max_capacity = max((view.learner_capacities[donor] for _, donor in heap), default=0.0)
         # If learners are scarce, the groups that are furthest below their quota get them.
         deficits = sorted(
             (count / quota, index)
@@ -131,15 +132,19 @@ def plan_donations(
             and index not in deficient_indices
             for count in range(counts[index], VOTER_COUNT if index in plan.merge_targets else quota)
         )
+        unserved: set[int] = set()
         for _, recipient in deficits[:move_limit]:
             if not heap:
                 break
+            if recipient in unserved or view.min_member_capacities[recipient] > max_capacity:
+                continue
             if view.can_admit_learner(recipient, heap[0][1]):
                 priority, donor = heapq.heappop(heap)
             elif items := [item for item in heap if view.can_admit_learner(recipient, item[1])]:
                 priority, donor = heap.pop(heap.index(min(items)))
                 heapq.heapify(heap)
             else:
+                unserved.add(recipient)
                 continue
             donations[donor, recipient] += 1
             counts[recipient] += 1
@@ -177,38 +182,55 @@ def plan_donations(
         move_limit = max(MIN_MOVE_LIMIT, round(moves_per_range * view.range_count))
         fill_quotas(subtract_missing(required), floors=quotas.retained, move_limit=move_limit)
     fill_quotas(subtract_missing(quotas.even), floors=list(map(max, quotas.limits, quotas.even)))
+    if not donations and (shares := _divide_scarce_learners(quotas, counts)):
+        floors = [math.ceil(shares.get(index, count)) for index, count in enumerate(counts)]
+        required = [int(shares.get(index, 1)) for index in range(len(counts))]
+        fill_quotas(subtract_missing(required), floors, move_limit=1)
     return donations
 
 
-def find_placement_recipients(view: RingView, donor: int) -> list[int]:
-    """Return the ranges whose spread gains more from a learner than that of `donor` loses."""
+def _divide_scarce_learners(quotas: MemberQuotas, counts: Sequence[int]) -> dict[int, float]:
+    """Return the members of each hot range, if all reached the same share of their quotas.
+
+    Donors whose maps differ may all choose the same recipient.
+    """
+    hot = {i: quota for i, quota in enumerate(quotas.for_load) if quota > quotas.for_size[i]}
+    share = sum(counts[index] for index in hot) / max(1, sum(hot.values()))
+    return {i: max(quotas.for_size[i], share * quota) for i, quota in hot.items() if share < 1}
+
+
+def find_placement_recipients(view: RingView, donor: int, indices: Sequence[int]) -> list[int]:
+    """Return the `indices` whose spread gains more from a learner than that of `donor` loses."""
     members = get_live_members(view.records[donor])
     learners = {
         (member.peer.region, member.peer.host, member.peer.institution): member
-        for member in members
-        if not member.is_voter
+        for member in view.list_free_learners(donor)
     }
-    losses = [
-        (learner.peer, Spread(exclude_member(members, learner)).compute_gain(learner.peer))
+    offers = [
+        (
+            learner.peer,
+            view.capacity_model.compute_capacity(learner.peer),
+            Spread(exclude_member(members, learner)).compute_gain(learner.peer),
+        )
         for learner in learners.values()
     ]
-    spreads = (Spread(get_expected_members(record)) for record in view.records)
+    spreads = {index: Spread(get_expected_members(view.records[index])) for index in indices}
     return [
         index
-        for index, spread in enumerate(spreads)
-        if any(spread.compute_gain(peer) > loss for peer, loss in losses)
+        for index, spread in spreads.items()
+        if any(
+            spread.compute_gain(peer) > loss and capacity >= view.min_member_capacities[index]
+            for peer, capacity, loss in offers
+        )
     ]
 
 
-def count_donors(view: RingView, recipient: int) -> int:
-    """Return the number of groups with a learner that would improve the spread of `recipient`."""
+def count_donors(view: RingView, recipient: int, indices: Sequence[int]) -> int:
+    """Return how many of `indices` have a learner that would improve the spread of `recipient`."""
     spread = Spread(get_expected_members(view.records[recipient]))
     return sum(
-        any(
-            not member.is_voter and spread.compute_gain(member.peer)
-            for member in get_live_members(record)
-        )
-        for record in view.records
+        any(spread.compute_gain(each.peer) for each in view.list_movable_learners(index, recipient))
+        for index in indices
     )
 
 

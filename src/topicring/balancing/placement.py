@@ -4,7 +4,7 @@ import dataclasses
 import itertools
 import operator
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -55,6 +55,7 @@ class MemberState:
     avoids_leading: bool = False
     is_lagging: bool = False
     is_tolerated: bool = False  # See `tolerate_saturated_voter`.
+    is_unsuitable: bool = False  # For its capacity, it should not vote in this group.
 
     @property
     def is_reachable(self) -> bool:
@@ -160,11 +161,13 @@ def find_demotion_cause(state: MemberState, states: Sequence[MemberState]) -> st
         return state.impairment.label
     if state.is_leaving:
         return "leaving"
+    if state.is_unsuitable:
+        return "capacity"
     return "no_vote" if state.member.peer.avoids_voting else "spread"
 
 
 def find_spreading_replacement(
-    members: Sequence[Member], leader_id: MemberId | None
+    members: Sequence[Member], leader_id: MemberId | None, unsuitable_names: Container[str] = ()
 ) -> Replacement | None:
     """Return the replacement of a voter that most improves the voters' spread, if any does."""
     voters = [member for member in members if member.is_voter]
@@ -176,7 +179,7 @@ def find_spreading_replacement(
         others = exclude_member(voters, voter)
         if voter.id == leader_id or not (candidates := _list_possible_voters(learners, others)):
             continue
-        spread = Spread(others, aliases)
+        spread = Spread(others, aliases, unsuitable_names)
         # Only learners move, and another group can use a lone peer, but perhaps not a sibling.
         ranks = {
             member: (
@@ -242,8 +245,11 @@ def choose_donated_members(
     target: RangeRecord,
     region: str | None = None,
     for_voting: bool = False,
+    names: Container[str] | None = None,
 ) -> tuple[Member, ...]:
-    """Return up to `count` learners to move to `target`; only those of `region`, if it is given."""
+    """Return up to `count` learners to move to `target`; only of `region` and `names`, if given."""
+    if names is not None:
+        states = [s for s in states if s.member.is_voter or s.member.peer.name in names]
     version = target.protocol_version
     states = [
         state for state in states if state.member.is_voter or state.member.peer.version >= version
@@ -261,7 +267,9 @@ def list_successors(states: Sequence[MemberState], leader_id: MemberId) -> list[
         for state in _get_staying_states(states)
         if state.member.is_voter and state.is_healthy and state.member.id != leader_id
     ]
-    candidates.sort(key=lambda s: (s.member.peer.avoids_voting, s.avoids_leading, s.silence))
+    candidates.sort(
+        key=lambda s: (s.member.peer.avoids_voting, s.avoids_leading, s.is_unsuitable, s.silence)
+    )
     return [state.member.id for state in candidates]
 
 
@@ -280,6 +288,10 @@ def _find_returning_ids(states: Sequence[MemberState]) -> set[MemberId]:
     voter_names = {state.member.peer.name for state in states if state.member.is_voter}
     latest = {state.member.peer.name: state.member for state in states}
     return {latest[name].id for name in voter_names if not latest[name].is_voter}
+
+
+def _get_unsuitable_names(states: Sequence[MemberState]) -> set[str]:
+    return {state.member.peer.name for state in states if state.is_unsuitable}
 
 
 def _get_staying_states(states: Sequence[MemberState]) -> list[MemberState]:
@@ -303,7 +315,9 @@ def _choose_addition(staying: Sequence[Member], candidates: Sequence[MemberState
         or [state.member for state in candidates if not state.member.peer.avoids_voting]
         or [state.member for state in candidates]
     )
-    spread = Spread(staying, find_region_aliases([*staying, *eligible]))
+    spread = Spread(
+        staying, find_region_aliases([*staying, *eligible]), _get_unsuitable_names(candidates)
+    )
     return min(eligible, key=lambda member: spread.compute_concentration(member.peer))
 
 
@@ -364,7 +378,9 @@ def _choose_voter_change(
         proven = [state.member for state in candidates if state.is_proven]
         if is_splitting:
             return _find_split_replacement(staying, proven, leader_id)
-        return find_spreading_replacement([*staying, *proven], leader_id)
+        return find_spreading_replacement(
+            [*staying, *proven], leader_id, _get_unsuitable_names(states)
+        )
     usable = (state.member for state in learners if not state.is_faulty)
     if can_shrink and leaving and not (suspects or _list_possible_voters(usable, staying)):
         healthy_count = sum(s.is_healthy and s not in failed + leaving[:1] for s in voters)

@@ -15,21 +15,24 @@ from itertools import islice
 from typing import NamedTuple
 
 from topicring.balancing.flows import compute_flows
-from topicring.balancing.view import MIN_EXCESS_ROWS, RingView
+from topicring.balancing.view import FILL_RATIO, MIN_EXCESS_ROWS, RingView
 from topicring.curve.interval import Interval
 from topicring.curve.tiles import Tiles
 from topicring.model.ring import GroupId
 
-# Sizes relative to the mean. A range acts above TRIGGER_RATIO, and fills others to FILL_RATIO.
+# Sizes relative to the fair size. A range acts above TRIGGER_RATIO.
 TRIGGER_RATIO = 1.2
-FILL_RATIO = 1.1
 MIN_SHIFT_RATIO = (TRIGGER_RATIO - FILL_RATIO) / 2
 # A range that passes rows on before their replacements arrive keeps itself and its target within
 # these sizes. Beyond them, other leaders would plan merges and splits for a transient imbalance.
 MIN_TRANSIT_RATIO = 0.75
 MAX_TRANSIT_RATIO = 1.5
-# A relocation must save this many rows, because it leaves three ranges far from the mean size.
+# A relocation must save this many rows, because it leaves three ranges far from their fair sizes.
 RELOCATION_COST_RATIO = 1.0
+# A group relocates only to a range whose fair size is within this factor of its own.
+MAX_RELOCATION_RATIO = 2.0
+# A small range relocates rather than pass on over this many times its size, a part in each shift.
+BYPASS_RATIO = 3.0
 # A write rate must exceed its limit by this factor to cause a merge, so that it still exceeds the
 # limit when the group of that merge arrives.
 WRITE_MERGE_MARGIN = 1.25
@@ -40,6 +43,7 @@ IDLE_WRITE_SHARE = 0.1
 MAX_PIECE_COUNT = 4
 # Bounds the search for free capacity around a merge candidate.
 MAX_MERGE_DISTANCE = 8
+MAX_SKIPPED_MERGE_COUNT = 16  # Bounds the search for a group of the right capacity.
 # Relocations stop while only this share of the range count owns keys.
 MIN_RANGE_SHARE = 0.7
 
@@ -59,6 +63,7 @@ class RangePlan:
     piece_counts: list[int]  # For each range, the number of groups that its members should form.
     merge_targets: dict[int, int] = field(default_factory=dict)  # By the index of the source.
     relocating: set[int] = field(default_factory=set)  # Sources whose group outlives the merge.
+    bypassing: set[int] = field(default_factory=set)  # Those of them that throttled a flow.
     awaited_counts: Counter[int] = field(default_factory=Counter)  # Relocating groups, by range.
     shifts: dict[int, tuple[int, float]] = field(default_factory=dict)  # (target, row count).
     # While an empty fitted ring grows: the share of the future rows that each range covers.
@@ -83,8 +88,17 @@ class _Merge(NamedTuple):
     target: int
 
 
-def is_oversized(view: RingView, size: float, trigger_ratio: float) -> bool:
-    return size > max(trigger_ratio * view.mean_size, view.mean_size + MIN_EXCESS_ROWS)
+class _Flow(NamedTuple):
+    is_source_oversized: bool
+    row_count: float
+    source: int
+    target: int
+
+
+def is_oversized(view: RingView, index: int, trigger_ratio: float) -> bool:
+    size = view.sizes[index]
+    has_excess = size > view.fair_sizes[index] + MIN_EXCESS_ROWS
+    return has_excess and size > view.compute_size_limit(index, trigger_ratio)
 
 
 def is_write_hot(view: RingView, index: int, margin: float = 1.0) -> bool:
@@ -97,11 +111,13 @@ def compute_spill_cost(view: RingView, index: int, row_count: float, max_distanc
 
     The cost is infinite if `row_count` rows do not fit within `max_distance` of range `index`.
     """
-    sizes, capacity, cost = view.sizes, FILL_RATIO * view.mean_size, 0.0
+    if row_count <= 0:
+        return 0.0
+    free_counts, cost = view.free_row_counts, 0.0
     for distance in range(1, max_distance + 1):
         for other in (index - distance, index + distance):
-            if 0 <= other < len(sizes):
-                moved_count = max(0.0, min(row_count, capacity - sizes[other]))
+            if 0 <= other < len(free_counts) and free_counts[other] > 0:
+                moved_count = min(row_count, free_counts[other])
                 cost += moved_count * distance
                 row_count -= moved_count
         if row_count <= 0:
@@ -126,9 +142,12 @@ def plan_ranges(view: RingView, limits: RangeLimits, stalled_ids: Container[Grou
     splits = sorted(_find_splits(view, plan, usable, limits.trigger_ratio), reverse=True)
     plan.awaited_counts.update(index for _, index in splits[: limits.spare_count])
     max_spare_count = max(0, view.range_count - int(MIN_RANGE_SHARE * limits.max_count))
+    fair_sizes, skipped = view.fair_sizes, list[_Merge]()
     for saving, index in splits[limits.spare_count : max_spare_count][:budget]:
-        merge = next(merges, None)
-        if merge is None or merge.cost + RELOCATION_COST_RATIO * view.mean_size > saving:
+        merge = _take_relocation(view, index, skipped, merges)
+        if merge is None and skipped:
+            continue
+        if merge is None or merge.cost + RELOCATION_COST_RATIO * fair_sizes[index] > saving:
             break
         merged_size = view.sizes[merge.source] + view.sizes[merge.target]
         if merged_size >= view.sizes[index] and not is_write_hot(view, index):
@@ -136,16 +155,40 @@ def plan_ranges(view: RingView, limits: RangeLimits, stalled_ids: Container[Grou
         plan.merge_targets[merge.source] = merge.target
         plan.relocating.add(merge.source)
         plan.awaited_counts[index] += 1
-    shifts = [
-        shift
+    flows = [
+        flow
         for run in _find_open_runs(view, usable)
-        for shift in _find_shifts(view, plan, run, limits.trigger_ratio)
+        for flow in _find_flows(view, plan, run, limits.trigger_ratio)
     ]
+    max_count = min(budget, max_spare_count - limits.spare_count) - len(plan.relocating)
+    merging = _add_bypasses(view, plan, flows, available, max_count)
     # A range that should shift both ways begins with the larger shift.
-    for _, row_count, source, target in sorted(shifts, reverse=True):
-        if len(plan.shifts) < budget - len(plan.relocating):
+    for _, row_count, source, target in sorted(_limit_flows(view, flows), reverse=True):
+        if len(plan.shifts) < budget - len(plan.relocating) and merging.isdisjoint(
+            (source, target)
+        ):
             plan.shifts.setdefault(source, (target, row_count))
     return plan
+
+
+def _take_relocation(
+    view: RingView, index: int, skipped: list[_Merge], merges: Iterator[_Merge]
+) -> _Merge | None:
+    """Remove the first of `skipped` and `merges` whose group can take half of range `index`."""
+
+    def is_suitable(merge: _Merge) -> bool:
+        low, high = sorted(view.fair_sizes[each] for each in (merge.source, index))
+        has_room = view.sizes[index] / 2 <= view.max_sizes[merge.source]
+        return has_room and high <= MAX_RELOCATION_RATIO * low
+
+    if merge := next(filter(is_suitable, skipped), None):
+        skipped.remove(merge)
+        return merge
+    for merge in islice(merges, MAX_SKIPPED_MERGE_COUNT - len(skipped)):
+        if is_suitable(merge):
+            return merge
+        skipped.append(merge)
+    return None
 
 
 def _can_combine_writes(view: RingView, first: int, second: int) -> bool:
@@ -173,40 +216,86 @@ def _find_open_runs(view: RingView, indices: list[int]) -> list[list[int]]:
     return runs
 
 
-def _find_shifts(
+def _find_flows(
     view: RingView, plan: RangePlan, run: list[int], trigger_ratio: float
-) -> Iterator[tuple[bool, float, int, int]]:
-    """Yield (is oversized, rows, source, target) for each shift of the consecutive ranges `run`.
+) -> Iterator[_Flow]:
+    """Yield the flows that begin at an oversized one of the consecutive ranges `run`.
 
     The ranges downstream of an oversized one make room at the same time. Otherwise its excess
     would cross one boundary after the other, with a round of gossip and planning for each.
     """
-    sizes, mean_size = view.sizes, view.mean_size
     sources = {i for i in run if plan.count_parts(i) == 1 and i not in plan.merge_targets}
-    oversized = {index for index in sources if is_oversized(view, sizes[index], trigger_ratio)}
+    oversized = {index for index in sources if is_oversized(view, index, trigger_ratio)}
     if not oversized:
         return
     flows = compute_flows([_compute_excess(view, plan, index) for index in run])
-    min_count = MIN_SHIFT_RATIO * mean_size
     for direction in (-1, 1):
         is_downstream = False
         for source in run[::direction]:
             target = source + direction
             flow = direction * flows[max(source, target) - run[0]]
-            is_downstream = flow >= min_count and (is_downstream or source in oversized)
-            if not (is_downstream and source in sources and view.is_idle(source)):
-                continue
-            row_count = min(flow, sizes[source] - MIN_TRANSIT_RATIO * mean_size)
-            has_capacity = sizes[target] + flow <= MAX_TRANSIT_RATIO * mean_size
-            if row_count >= min_count and (has_capacity or source in oversized):
-                yield source in oversized, row_count, source, target
+            is_downstream = (
+                (is_downstream or source in oversized)
+                and flow > 0
+                and flow >= _compute_min_shift(view, source, target)
+            )
+            if is_downstream and source in sources and view.is_idle(source):
+                yield _Flow(source in oversized, flow, source, target)
+
+
+def _compute_min_shift(view: RingView, source: int, target: int) -> float:
+    return MIN_SHIFT_RATIO * min(view.tolerances[source], view.tolerances[target])
+
+
+def _limit_flows(view: RingView, flows: list[_Flow]) -> Iterator[_Flow]:
+    """Yield the part of each flow that its source can spare and its target can take now."""
+    sizes, fair_sizes = view.sizes, view.fair_sizes
+    for is_source_oversized, flow, source, target in flows:
+        row_count = min(
+            flow,
+            sizes[source] - MIN_TRANSIT_RATIO * fair_sizes[source],
+            view.max_sizes[target] - sizes[target],
+        )
+        has_room = sizes[target] + flow <= MAX_TRANSIT_RATIO * fair_sizes[target]
+        if row_count >= _compute_min_shift(view, source, target) and (
+            has_room or is_source_oversized
+        ):
+            yield _Flow(is_source_oversized, row_count, source, target)
+
+
+def _add_bypasses(
+    view: RingView, plan: RangePlan, flows: list[_Flow], available: list[int], max_count: int
+) -> set[int]:
+    """Relocate small ranges that throttle a flow between large ones. Return the ranges involved.
+
+    Each moves behind the last large range, so it lies between two such ranges at most once.
+    """
+    involved: set[int] = set()
+    unused = set(available).difference(plan.merge_targets, plan.merge_targets.values())
+    for flow in flows:
+        index, max_size = flow.source, BYPASS_RATIO * view.fair_sizes[flow.source]
+        if flow.row_count <= max_size or index not in unused or len(plan.bypassing) >= max_count:
+            continue
+        sides = view.fair_sizes[:index], view.fair_sizes[index + 1 :]
+        targets = [
+            target
+            for target in view.get_neighbours(index)
+            if target in unused and view.can_merge(index, target)
+        ]
+        if targets and all(max(side, default=0.0) > max_size for side in sides):
+            target = plan.merge_targets[index] = max(targets, key=view.fair_sizes.__getitem__)
+            plan.bypassing.add(index)
+            involved |= {index, target}
+            unused -= involved
+    plan.relocating |= plan.bypassing
+    return involved
 
 
 def _compute_excess(view: RingView, plan: RangePlan, index: int) -> float:
     """Return the rows that range `index` has beyond its capacity, after the splits and merges."""
     if index in plan.merge_targets:
         return 0.0
-    capacity, piece_count = FILL_RATIO * view.mean_size, plan.count_parts(index)
+    capacity, piece_count = view.compute_size_limit(index, FILL_RATIO), plan.count_parts(index)
     excess = view.sizes[index] - piece_count * capacity
     if piece_count > 1 or (excess > capacity and not view.is_idle(index)):
         excess = min(0.0, excess)  # Later splits will take these rows.
@@ -237,7 +326,7 @@ def _add_pieces(
     heap = [
         (-math.inf if is_write_hot(view, index) else -weights[index], index)
         for index, record in enumerate(view.records)
-        if record.group_id not in stalled_ids and max_counts[index] > 1
+        if record.group_id not in stalled_ids and max_counts[index] > 1 and view.has_founders(index)
     ]
     heapq.heapify(heap)
     while count and heap:
@@ -274,17 +363,21 @@ def _find_splits(
         if is_write_hot(view, index, WRITE_MERGE_MARGIN) and plan.piece_counts[index] == 1:
             if view.is_idle(index):
                 yield math.inf, index
-        elif is_oversized(view, size, trigger_ratio):
+        elif is_oversized(view, index, trigger_ratio):
+            fill_size = view.compute_size_limit(index, FILL_RATIO)
             # The other half of a split in progress has no record, and needs as many groups.
             half_count = 1 + (view.records[index].group_id in view.split_target_ids)
-            if not view.is_idle(index) and size < 2 * FILL_RATIO * view.mean_size:
+            if not view.is_idle(index) and size < 2 * fill_size:
                 continue  # The shift in progress may suffice.
             neighbours = view.get_neighbours(index)
             can_shift = all(_can_shift_rows(view, index, neighbour) for neighbour in neighbours)
             for piece_count in range(plan.piece_counts[index], MAX_PIECE_COUNT):
-                excess = size - piece_count * FILL_RATIO * view.mean_size
+                excess = size - piece_count * fill_size
                 cost = compute_spill_cost(view, index, excess, len(view.sizes))
-                if not can_shift and size > piece_count * MAX_TRANSIT_RATIO * view.mean_size:
+                if (
+                    not can_shift
+                    and size > piece_count * MAX_TRANSIT_RATIO * view.fair_sizes[index]
+                ):
                     cost = math.inf
                 if (saving := cost - size / (piece_count + 1)) > 0:
                     yield from [(saving, index)] * half_count
@@ -301,13 +394,15 @@ def _find_merges(view: RingView, plan: RangePlan, available: list[int]) -> Itera
             index,
         )
         for index in unused
-        if sizes[index] <= view.mean_size
+        if sizes[index] <= view.fair_sizes[index]
     )
     for cost, _, source in candidates:
         targets = [
             index
             for index in view.get_neighbours(source)
-            if index in unused and _can_combine_writes(view, source, index)
+            if index in unused
+            and view.can_merge(source, index)
+            and _can_combine_writes(view, source, index)
         ]
         if source in unused and targets:
             target = min(targets, key=view.sizes.__getitem__)

@@ -3,8 +3,9 @@
 At most one voter for each credential is a rule. The limits of the other domains are goals.
 """
 
+import functools
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from operator import countOf
 
 from topicring.model.ring import COPY_COUNT, VOTER_COUNT, Member, PeerInfo
@@ -66,9 +67,13 @@ def find_region_aliases(members: Iterable[Member]) -> dict[str, str]:
 
 class Spread:
     def __init__(
-        self, members: Iterable[Member], region_aliases: Mapping[str, str] | None = None
+        self,
+        members: Iterable[Member],
+        region_aliases: Mapping[str, str] | None = None,
+        unsuitable_names: Container[str] = (),
     ) -> None:
-        """`region_aliases` are for `compute_concentration` only."""
+        """`region_aliases` and `unsuitable_names` are for `compute_concentration` only."""
+        self._unsuitable_names = unsuitable_names
         aliases = self._region_aliases = region_aliases or {}
         peers = [member.peer for member in members]
         self._peers = peers
@@ -84,20 +89,41 @@ class Spread:
     def compute_concentration(self, peer: PeerInfo) -> tuple[int, ...]:
         """Return how much `peer` would concentrate these voters; the lowest is the best addition.
 
-        First, no domain should hold more voters than the group can lose. Then each voter should
-        be at another institution, as read leases require.
+        First, no domain should hold more voters than the group can lose. Then a voter's capacity
+        should suit its group. Then each should be at another institution, as read leases require.
         """
-        region = self._region_aliases.get(peer.region, peer.region)
-        host_count, region_count = self._hosts[peer.host], self._regions[region]
-        institution_count = self._institutions[peer.institution]
+        host_count, institution_count, region_count = self._count_domains(peer)
+        is_unsuitable = peer.name in self._unsuitable_names
         return (
-            host_count >= MAX_VOTERS_PER_DOMAIN,
-            institution_count >= MAX_VOTERS_PER_DOMAIN,
-            region_count >= MAX_VOTERS_PER_DOMAIN,
+            *self.list_violations(peer),
+            is_unsuitable,
             institution_count,
             region_count,
             host_count,
         )
+
+    def list_violations(self, peer: PeerInfo) -> list[bool]:
+        """Return whether `peer` would exceed the limit of its credential, and of each domain."""
+        has_sibling = peer.credential_name in self._credential_names
+        return [
+            has_sibling,
+            *(count >= MAX_VOTERS_PER_DOMAIN for count in self._count_domains(peer)),
+        ]
+
+    @functools.cached_property
+    def _concentrated_domains(self) -> list[tuple[str, Counter[str]]]:
+        """The kinds of domain that have too few members for a spread of VOTER_COUNT voters."""
+        all_counts = self._hosts, self._institutions, self._regions
+        return [
+            (kind, counts)
+            for kind, counts in zip(DOMAIN_KINDS, all_counts, strict=True)
+            if len(counts) < VOTER_COUNT
+            and sum(min(count, MAX_VOTERS_PER_DOMAIN) for count in counts.values()) < VOTER_COUNT
+        ]
+
+    def _count_domains(self, peer: PeerInfo) -> tuple[int, int, int]:
+        region = self._region_aliases.get(peer.region, peer.region)
+        return self._hosts[peer.host], self._institutions[peer.institution], self._regions[region]
 
     def count_colocated(self, peer: PeerInfo) -> tuple[int, int]:
         """Return the number of members in the region of `peer`, and on its host."""
@@ -124,13 +150,7 @@ class Spread:
             return 0
         gain = int(peer.region not in self._regions)
         gain += peer.institution not in self._institutions and len(self._institutions) < VOTER_COUNT
-        for counts, domain in (
-            (self._hosts, peer.host),
-            (self._institutions, peer.institution),
-            (self._regions, peer.region),
-        ):
-            if counts[domain] < MAX_VOTERS_PER_DOMAIN:
-                eligible_count = sum(min(count, MAX_VOTERS_PER_DOMAIN) for count in counts.values())
-                gain += eligible_count < VOTER_COUNT
+        for kind, counts in self._concentrated_domains:
+            gain += counts[getattr(peer, kind)] < MAX_VOTERS_PER_DOMAIN
         host_count = countOf(self._host_regions.values(), peer.region)
         return 2 * gain + (host_count == 1 and peer.host not in self._hosts)

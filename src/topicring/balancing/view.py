@@ -1,12 +1,19 @@
 """The ring as the balancer sees it: sizes and member counts once current handoffs have ended."""
 
+import functools
+import math
 import sys
-from collections.abc import Sequence
-from itertools import pairwise
+from collections.abc import Container, Iterable, Sequence
 
-from topicring.balancing.spread import Spread, count_possible_groups, count_voter_slots
+from topicring.balancing.capacity import (
+    CapacityModel,
+    compute_fair_sizes,
+    measure_sizes,
+)
+from topicring.balancing.counts import compute_group_size
+from topicring.balancing.spread import count_possible_groups, count_voter_slots
 from topicring.gossip.range_map import RangeMap
-from topicring.model.manifest import MAX_GROUP_SIZE, MIN_GROUP_SIZE, Manifest
+from topicring.model.manifest import Manifest
 from topicring.model.ring import (
     VOTER_COUNT,
     GroupId,
@@ -17,17 +24,6 @@ from topicring.model.ring import (
 )
 from topicring.model.worker_names import WORKER_SEPARATOR
 
-# With `auto`, the ring stays at this many ranges while its groups grow from the smallest size to
-# the largest. A further range would cost queries more than a further learner costs writes; see
-# journal/group-size.md.
-AUTO_RANGE_COUNT = 50
-# A fitted ring takes an aligned range count if its usual count is within these multiples of it, and
-# the group sizes absorb the difference.
-AUTO_ALIGNED_WINDOW = (0.8, 1.15)
-FIXED_ALIGNED_WINDOW = (0.95, 1.05)
-# Beyond the first peers, this share stays learners even in groups of 5, for repair and hot ranges.
-SPARE_SHARE = 0.1
-PEERS_WITHOUT_SPARES = 40
 # A range is split for its writes if it has HOT_WRITE_RATIO times the mean, and HOT_WRITE_SHARE of
 # the ring's requests a second, clamped to these two rates. Each such split takes a group from the
 # rest of the ring, whose ranges then grow.
@@ -37,53 +33,19 @@ MIN_HOT_WRITE_RATE = 100.0
 MAX_HOT_WRITE_RATE = 1000.0
 # A difference of fewer rows is never worth a handoff.
 MIN_EXCESS_ROWS = 250
-
-
-def compute_group_size(manifest: Manifest, peer_count: int) -> int:
-    if manifest.group_size != "auto":
-        return manifest.group_size
-    return min(MAX_GROUP_SIZE, max(MIN_GROUP_SIZE, round(peer_count / AUTO_RANGE_COUNT)))
-
-
-def compute_member_limit(group_size: int) -> int:
-    """Return the number of members that a group admits."""
-    return 4 * group_size + 10
-
-
-def has_sibling_limit(members: Sequence[Member], peer: PeerInfo, group_size: int) -> bool:
-    """Return whether `members` admit no further worker of the credential of `peer`.
-
-    Otherwise fewer than VOTER_COUNT credentials could fill a group, which then could never split.
-    """
-    return Spread(members).count_siblings(peer) >= compute_member_limit(group_size) // VOTER_COUNT
-
-
-def compute_range_count(manifest: Manifest, peer_count: int) -> int:
-    """Return the number of ranges that `peer_count` live peers split into."""
-    if manifest.group_size == "auto":
-        range_count = max(AUTO_RANGE_COUNT, peer_count // MAX_GROUP_SIZE)
-    else:
-        range_count = peer_count // manifest.group_size
-    spare_count = int(SPARE_SHARE * max(0, peer_count - PEERS_WITHOUT_SPARES))
-    max_count = (peer_count - spare_count) // VOTER_COUNT
-    range_count = min(range_count, max_count)
-    if tiles := manifest.get_tiles():
-        window = AUTO_ALIGNED_WINDOW if manifest.group_size == "auto" else FIXED_ALIGNED_WINDOW
-        range_count = min(_prefer_counts(range_count, tiles.aligned_counts, window), max_count)
-    return max(1, range_count)
-
-
-def _prefer_counts(count: int, preferred: list[int], window: tuple[float, float]) -> int:
-    """Return the one of `preferred` whose window has `count`, and interpolate between windows.
-
-    The result is continuous, so a peer that comes and goes never splits or merges many ranges.
-    """
-    lowest, highest = preferred[0] / 2, preferred[-1] * 2
-    knots = [(factor * target, target) for target in preferred for factor in window]
-    for (start, low), (end, high) in pairwise([(lowest, lowest), *knots, (highest, highest)]):
-        if start <= count <= end:
-            return int(low + (high - low) * (count - start) / (end - start))
-    return count
+# Shifts fill a range to this many times its fair size.
+FILL_RATIO = 1.1
+# While every peer could hold this many times the mean range, capacities change no decision.
+AMPLE_CAPACITY_RATIO = 8.0
+# The ratios apply in full to a range with this much room beyond its fair size, relative to that
+# size. With less, they approach 1, so that no range refuses rows while another has room.
+FULL_TOLERANCE_ROOM = 0.4
+MIN_TOLERANCE_SHARE = 0.25
+# A handoff may fill a range to this share of its capacity, or to this many times its fair size.
+MAX_USE = 0.85
+MAX_SIZE_RATIO = 1.3
+# A peer moves only to a range that takes at most MAX_USE of it, or whose capacity it nearly has.
+SIMILAR_CAPACITY_SHARE = 0.9
 
 
 def get_current_records(range_map: RangeMap) -> dict[GroupId, RangeRecord]:
@@ -99,7 +61,8 @@ class RingView:
     """Parallel lists with one item for each range, in key order.
 
     Sizes are bytes, in units of the ring's average row. A row's key and vector count too, so small
-    rows are not free.
+    rows are not free. Each range is measured against its *fair size*, which is the mean unless
+    the capacity of some group is too low for that.
     """
 
     def __init__(self, manifest: Manifest, records: dict[GroupId, RangeRecord]) -> None:
@@ -157,29 +120,75 @@ class RingView:
             min(MAX_HOT_WRITE_RATE, HOT_WRITE_SHARE * sum(write_rates)),
             HOT_WRITE_RATIO * sum(write_rates) / self.range_count,
         )
-        mean_row_count = self.row_count / self.range_count
+        self.mean_size = self.row_count / self.range_count
+        self._reserved_names: Container[str] = ()
+        self._measure_capacities(records)
+        self._assign_fair_sizes()
         self.sizes = [
-            max(row_counts[record.group_id], mean_row_count * self._compute_write_size(rate))
-            for record, rate in zip(self.records, write_rates, strict=True)
+            max(row_counts[record.group_id], fair_size * self._compute_write_size(rate))
+            for record, rate, fair_size in zip(
+                self.records, write_rates, self.fair_sizes, strict=True
+            )
         ]
-        padding = sum(self.sizes) - sum(row_counts.values())
-        self.mean_size = mean_row_count + padding / self.range_count
-
-    @property
-    def has_data(self) -> bool:
-        return max(self.sizes) > MIN_EXCESS_ROWS
+        self.mean_size += (sum(self.sizes) - sum(row_counts.values())) / self.range_count
+        self.has_data = max(self.sizes) > MIN_EXCESS_ROWS
+        self._assign_limits()
 
     @property
     def has_aligned_count(self) -> bool:
-        return self.tiles is not None and self.range_count in self.tiles.aligned_counts
+        """Tiles have equal sizes, so they suit only ranges that have the mean as their goal."""
+        if self.tiles is None or self.range_count not in self.tiles.aligned_counts:
+            return False
+        return not self.is_constrained or min(self.tolerances) == max(self.fair_sizes)
 
-    def add_spare_groups(self, count: int) -> None:
-        """Count `count` relocating groups of average size, which own no keys at the moment."""
-        factor = (self.range_count + count) / self.range_count
-        self.range_count += count
-        self.has_spare_groups = count > 0
+    def add_spare_groups(self, capacities: Sequence[float]) -> None:
+        """Count relocating groups of average size, which own no keys at the moment."""
+        if not capacities:
+            return
+        factor = (self.range_count + len(capacities)) / self.range_count
+        self.range_count += len(capacities)
+        self.has_spare_groups = True
         self.peer_count = round(factor * self.peer_count)
         self.mean_size /= factor
+        self._other_capacities += capacities
+        self._assign_limits()
+
+    def shrink_for_repair(self, indices: Iterable[int]) -> None:
+        """Make the ranges `indices` small enough for a spare peer, if the others have the room."""
+        capacity = max(self.learner_capacities) or self.capacity_model.min_capacity
+        for index in indices:
+            loss = self.capacities[index] - capacity
+            if loss > 0 and self.row_count <= MAX_USE * (sum(self.capacities) - loss):
+                self.capacities[index] = capacity
+                self._assign_limits()
+
+    def reserve_learners(self, names: Container[str], indices: Iterable[int]) -> None:
+        """Withhold the learners `names`, of the ranges `indices`, from further donations."""
+        self._reserved_names = names
+        for index in indices:
+            self.learner_capacities[index] = self._find_learner_capacity(index)
+
+    def compute_size_limit(self, index: int, ratio: float) -> float:
+        """Return `ratio` times the fair size of range `index`, or less if that is nearly full."""
+        return self.fair_sizes[index] + (ratio - 1) * self.tolerances[index]
+
+    def can_merge(self, source: int, target: int) -> bool:
+        return self.sizes[source] + self.sizes[target] <= self.max_sizes[target]
+
+    def has_founders(self, index: int) -> bool:
+        """Return whether the ring has the learners for a split, which must first copy the range."""
+        if not self.is_constrained or self.live_counts[index] >= 2 * VOTER_COUNT:
+            return True
+        return self._founder_capacity >= self.min_member_capacities[index]
+
+    def list_movable_learners(self, donor: int, recipient: int) -> list[Member]:
+        """Return the learners of range `donor` that can hold range `recipient`."""
+        min_capacity = self.min_member_capacities[recipient]
+        return [
+            learner
+            for learner in self.list_free_learners(donor)
+            if self.capacity_model.compute_capacity(learner.peer) >= min_capacity
+        ]
 
     def is_idle(self, index: int) -> bool:
         return self.records[index].load.handoff is None
@@ -190,6 +199,8 @@ class RingView:
 
     def can_admit_learner(self, recipient: int, donor: int) -> bool:
         """During an upgrade, the learners of `donor` may all be too old for `recipient`."""
+        if self.learner_capacities[donor] < self.min_member_capacities[recipient]:
+            return False
         version = self.protocol_versions[recipient]
         return self.protocol_versions[donor] >= version or any(
             not member.is_voter and member.peer.version >= version
@@ -206,9 +217,81 @@ class RingView:
             neighbours.append(index + 1)
         return neighbours
 
+    def _measure_capacities(self, records: dict[GroupId, RangeRecord]) -> None:
+        model = self.capacity_model = CapacityModel(self.manifest.dimensions, records.values())
+        self.is_constrained = model.min_capacity < AMPLE_CAPACITY_RATIO * self.mean_size
+        self.capacities = [math.inf] * len(self.records)
+        self.learner_capacities = [math.inf] * len(self.records)  # The largest; 0 without one.
+        self.peer_capacities: list[float] = []  # Of those that are willing to vote, descending.
+        self._other_capacities: list[float] = []  # Of the groups that will soon have a range.
+        if not self.is_constrained:
+            return
+        self.capacities = [model.compute_group_capacity(each.members) for each in self.records]
+        self.learner_capacities = list(map(self._find_learner_capacity, range(len(self.records))))
+        self._other_capacities = [
+            model.compute_group_capacity(records[key].members) for key in self.split_target_ids
+        ]
+        peers = {
+            member.peer.name: member.peer
+            for record in records.values()
+            for member in record.members
+            if not member.peer.avoids_voting
+        }
+        capacities = sorted(map(model.compute_capacity, peers.values()), reverse=True)
+        self.peer_capacities = capacities or [model.min_capacity]
+
+    def _assign_fair_sizes(self) -> None:
+        self.fair_sizes = [self.mean_size] * len(self.records)
+        if self.is_constrained:
+            capacities = self.capacities + self._other_capacities
+            sizes = compute_fair_sizes(capacities, self.mean_size * self.range_count)
+            self.fair_sizes = sizes[: len(self.records)]
+
+    def _assign_limits(self) -> None:
+        self._assign_fair_sizes()
+        self.tolerances = self.fair_sizes  # What the ratios' excess over 1 is a share of.
+        self.max_sizes = self.capacities
+        self.min_member_capacities = [0.0] * len(self.records)
+        if self.is_constrained:
+            pairs = list(zip(self.fair_sizes, self.capacities, strict=True))
+            self.tolerances = [
+                min(fair, max(MIN_TOLERANCE_SHARE * fair, (capacity - fair) / FULL_TOLERANCE_ROOM))
+                for fair, capacity in pairs
+            ]
+            self.max_sizes = [
+                max(MAX_USE * capacity, self.compute_size_limit(index, MAX_SIZE_RATIO))
+                for index, capacity in enumerate(self.capacities)
+            ]
+            self.min_member_capacities = [
+                min(SIMILAR_CAPACITY_SHARE * capacity, max(size, fair) / MAX_USE)
+                for size, (fair, capacity) in zip(self.sizes, pairs, strict=True)
+            ]
+        self.free_row_counts = [
+            self.compute_size_limit(index, FILL_RATIO) - size
+            for index, size in enumerate(self.sizes)
+        ]
+
+    @functools.cached_property
+    def _founder_capacity(self) -> float:
+        """The capacity that VOTER_COUNT learners have."""
+        learners = (m for i in range(len(self.records)) for m in self.list_free_learners(i))
+        capacities = [self.capacity_model.compute_capacity(learner.peer) for learner in learners]
+        return sorted([0.0] * VOTER_COUNT + capacities)[-VOTER_COUNT]
+
+    def list_free_learners(self, index: int) -> list[Member]:
+        return [
+            member
+            for member in get_live_members(self.records[index])
+            if not (member.is_voter or member.peer.name in self._reserved_names)
+        ]
+
+    def _find_learner_capacity(self, index: int) -> float:
+        peers = (learner.peer for learner in self.list_free_learners(index))
+        return max(map(self.capacity_model.compute_capacity, peers), default=0.0)
+
     def _project_handoffs(self, records: dict[GroupId, RangeRecord]) -> dict[GroupId, float]:
         """Return the row counts after the merges and splits in progress."""
-        row_counts = _measure_sizes(records)
+        row_counts = measure_sizes(records.values())
         for group_id, handoff in self.handoffs.items():
             if group_id in self.split_target_ids:
                 row_counts[group_id] /= 2
@@ -219,7 +302,7 @@ class RingView:
         return row_counts
 
     def _compute_write_size(self, write_rate: float) -> float:
-        """Return the share of the mean size that a range counts as, however few rows it has.
+        """Return the share of its fair size that a range counts as, however few rows it has.
 
         It rises from 0 at a third of `write_limit` to 1 at half, or merges would undo write splits.
         """
@@ -232,14 +315,3 @@ def _list_eligible_peers(record: RangeRecord) -> list[PeerInfo]:
 
 def _count_eligible_members(record: RangeRecord) -> int:
     return sum(not member.peer.avoids_voting for member in get_live_members(record))
-
-
-def _measure_sizes(records: dict[GroupId, RangeRecord]) -> dict[GroupId, float]:
-    loads = [record.load for record in records.values() if record.load.byte_count]
-    row_count = sum(load.descriptor_count for load in loads)
-    rows_per_byte = row_count / max(1, sum(load.byte_count for load in loads))
-    # A follower's record has a row count only.
-    return {
-        group_id: record.load.byte_count * rows_per_byte or float(record.load.descriptor_count)
-        for group_id, record in records.items()
-    }

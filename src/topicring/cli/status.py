@@ -159,6 +159,7 @@ def _print_summary(peer: Status, ring: Ring, summary: RingSummary) -> None:
         **_describe_versions(peer, ring),
         "Descriptors": _describe_counts(peer, ring, summary),
         "Balance": f"the largest range holds {summary.largest_to_mean:.2f} times the mean",
+        **_describe_capacity(ring),
         "Load": f"{summary.query_rate:,.1f} range searches/s, {summary.write_rate:,.1f} writes/s",
         **_describe_fanout(peer),
         "Outside bounds": f"{summary.outside_bounds_share:.2%} of vectors",
@@ -202,6 +203,18 @@ def _describe_counts(peer: Status, ring: Ring, summary: RingSummary) -> str:
     return f"{total} ({peer.descriptor_count:,} on this peer)"
 
 
+def _describe_capacity(ring: Ring) -> dict[str, str]:
+    pairs = [(entry.descriptor_count, entry.capacity) for entry in ring.ranges if entry.capacity]
+    if not pairs or len(pairs) < len(ring.ranges):
+        return {}
+    row_count, capacity = map(sum, zip(*pairs, strict=True))
+    max_use = max(count / range_capacity for count, range_capacity in pairs)
+    return {
+        "Capacity": f"about {capacity:,} descriptors; {row_count / capacity:.0%} used, "
+        f"and {max_use:.0%} in the fullest range"
+    }
+
+
 def _is_counted(entry: RingRange) -> bool:
     """Until its group has a leader, a restarted member knows only its last checkpoint."""
     return entry.leader is not None or entry.descriptor_count > 0
@@ -210,11 +223,20 @@ def _is_counted(entry: RingRange) -> bool:
 def _print_ranges(ranges: list[RingRange]) -> None:
     if not ranges:
         return
-    numeric_headers = ("Descriptors", "Searches/s", "Healthy voters", "Learners")
+    numeric_headers = (
+        "Descriptors",
+        "Capacity",
+        "Used",
+        "Searches/s",
+        "Healthy voters",
+        "Learners",
+    )
     rows = [
         (
             format_range(entry.start, entry.end),
             f"{entry.descriptor_count:,}" if _is_counted(entry) else "-",
+            f"{entry.capacity:,}" if entry.capacity else "-",
+            f"{entry.descriptor_count / entry.capacity:.0%}" if entry.capacity else "-",
             f"{entry.query_rate:,.1f}",
             f"{len(entry.healthy_voters)}/{len(entry.voters)}",
             str(len(entry.learners)),

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from topicring.balancing.view import AUTO_RANGE_COUNT, compute_range_count
+from topicring.balancing.counts import AUTO_RANGE_COUNT, compute_range_count
 from topicring.curve.interval import MAX_SHORT_DIMENSIONS
 from topicring.model import api
 from topicring.model.encoder import EncoderSpec

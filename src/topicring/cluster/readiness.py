@@ -12,7 +12,7 @@ from typing import TypeVar
 import msgspec
 import psutil
 
-from topicring.balancing.view import compute_range_count
+from topicring.balancing.counts import compute_range_count
 from topicring.cluster.fork_server import describe_log
 from topicring.cluster.state import ClusterPeer
 from topicring.model.api import ProbeResponse, Ring, Status

@@ -1,5 +1,6 @@
 """A peer's cache of which group holds which keys. For each key, the highest version wins."""
 
+import copy
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Sequence
 
@@ -48,6 +49,13 @@ class RangeMap:
     @property
     def is_complete(self) -> bool:
         return not self.gaps
+
+    def copy_routes(self) -> "RangeMap":
+        """Return a map that later records do not change, for another thread to read."""
+        other = copy.copy(self)
+        other._routes, other._starts = self._routes.copy(), self._starts.copy()
+        other._group_records = {key: each.copy() for key, each in self._group_records.items()}
+        return other
 
     def find_route(self, key: bytes) -> Route | None:
         index = bisect_right(self._starts, key) - 1

@@ -50,6 +50,12 @@ class MergePlan(NamedTuple):
     max_fill: float = 1.0
 
 
+def estimate_segment_rows(dimensions: int, row_bytes: float) -> float:
+    """Return the most rows in one merge, for rows with an encoded size of `row_bytes`."""
+    max_rows, max_bytes = get_segment_limits(dimensions)
+    return min(max_rows, max_bytes / row_bytes)
+
+
 def plan_merge(segments: Sequence[Segment], policy: MergePolicy) -> MergePlan | None:
     """Return the merge that is due among `segments`, which all have live rows."""
     fills = {segment: _measure_fill(segment, segment.live_count) for segment in segments}

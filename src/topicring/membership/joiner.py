@@ -6,10 +6,12 @@ import logging
 import math
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 
 from topicring.balancing.balancer import choose_group
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.leadership.reconfigurator import ADDRESS_CHECK_TIMEOUT
+from topicring.membership.planning import run_planner
 from topicring.model.errors import InvalidRequestError, QuotaExceededError, TopicringError
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord, generate_id
 from topicring.protocol.membership_messages import JOIN_GROUP, JoinReply, JoinRequest
@@ -155,9 +157,11 @@ class Joiner:
         if preferred and preferred.group_id not in large_ids:
             return preferred
         local, rng = context.endpoint.local, context.runtime.rng
-        record = choose_group(
-            context.manifest, self._range_map, local, rng, avoided_ids | large_ids
+        avoided_ids = avoided_ids | large_ids
+        choose = partial(
+            choose_group, context.manifest, peer=local, rng=rng, avoided_ids=avoided_ids
         )
+        record = await run_planner(context.runtime, self._range_map, choose)
         if record and record.group_id in large_ids:
             self._avoided_ids.clear()  # The groups that fit get another attempt.
             return None

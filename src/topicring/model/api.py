@@ -363,6 +363,8 @@ class RingRange(Struct, frozen=True):
     critical_domains: dict[str, str] = {}
     institutions: list[str] = []  # Those that the members' certificates name.
     low_space_voters: list[str] = []  # Those without room for registrations.
+    # The descriptors of this range's mean size that its smallest voter can hold, if that is known.
+    capacity: int | None = None
 
 
 class Ring(Struct, frozen=True):

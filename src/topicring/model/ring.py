@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from topicring.curve.interval import Interval
+from topicring.model.capacity import UNKNOWN_LEVEL
 from topicring.model.clocks import LeaseMode
 from topicring.model.impairment import Impairment
 from topicring.model.worker_names import get_credential_name
@@ -45,6 +46,9 @@ class PeerInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # For the peers behind the same NAT, which may not reach `address`. Empty without a NAT.
     local_address: str = ""
     max_bandwidth: int = 0  # Bytes a second for copies, in each direction. 0 for no limit.
+    # What the peer can give to a range, as of its start. See model/capacity.py.
+    memory_level: int = UNKNOWN_LEVEL
+    disk_level: int = UNKNOWN_LEVEL
 
     @property
     def is_command(self) -> bool:

@@ -10,7 +10,8 @@ import math
 from collections import deque
 from dataclasses import dataclass
 
-from topicring.balancing.view import compute_range_count
+from topicring.balancing.capacity import CapacityModel, compute_fair_sizes
+from topicring.balancing.counts import compute_range_count
 from topicring.gossip.gossip import Gossip
 from topicring.model.manifest import Manifest
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord, get_live_members
@@ -136,7 +137,7 @@ class LinkMaintainer:
         due_count = compute_range_count(self._manifest, live_count) - len(group_ids)
         return (
             sample_time <= now - REGROUPING_WINDOW
-            and not _is_load_skewed(records)
+            and not _is_load_skewed(self._manifest.dimensions, records)
             and len(group_ids ^ old_ids) + max(0, due_count)
             <= 1 + REGROUPING_SHARE * len(group_ids)
             and abs(member_count - old_count) <= REGROUPING_SHARE * member_count
@@ -169,6 +170,13 @@ class LinkMaintainer:
             await asyncio.sleep(MAX_DIAL_WAIT)
 
 
-def _is_load_skewed(records: list[RangeRecord]) -> bool:
+def _is_load_skewed(dimensions: int, records: list[RangeRecord]) -> bool:
     sizes = [record.load.byte_count for record in records] or [0]
-    return max(sizes) > max(MIN_OVERSIZED_BYTES, OVERSIZED_RATIO * sum(sizes) / len(sizes))
+    if max(sizes) <= max(MIN_OVERSIZED_BYTES, OVERSIZED_RATIO * sum(sizes) / len(sizes)):
+        return False
+    # The ranges of large peers may stay far above the mean.
+    model = CapacityModel(dimensions, records)
+    capacities = [model.compute_group_capacity(record.members) for record in records]
+    row_count = sum(record.load.descriptor_count for record in records)
+    max_size = max(compute_fair_sizes(capacities, row_count))
+    return max(sizes) * row_count > OVERSIZED_RATIO * max_size * sum(sizes)

@@ -26,6 +26,7 @@ from topicring.runtime.environment import SystemRuntime
 from topicring.runtime.host import read_boot_id
 from topicring.runtime.proxies import ProxySettings
 from topicring.runtime.tasks import TaskSet
+from topicring.server.capacity import add_capacity
 from topicring.server.control import CommandHandler, ControlServer
 from topicring.server.http.inspection import InspectionHandlers
 from topicring.server.http.server import HttpServer
@@ -331,7 +332,7 @@ class _PeerProcess:
             network,
             disk,
             manifest,
-            self._build_peer_info(),
+            add_capacity(self._build_peer_info(), settings),
             settings.seeds,
             verifier,
             read_policy=settings.read_policy,

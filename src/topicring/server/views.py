@@ -4,6 +4,7 @@ import os
 import time
 from collections import Counter
 
+from topicring.balancing.capacity import estimate_row_capacities
 from topicring.balancing.spread import DOMAIN_KINDS, find_critical_domains
 from topicring.curve.interval import Interval
 from topicring.health.member_status import list_missing_voters
@@ -17,14 +18,16 @@ from topicring.transport.frames import MIN_PROTOCOL_VERSION
 def describe_ring(peer: Peer) -> api.Ring:
     range_map, leaderless_ids = peer.gossip.range_map, peer.find_leaderless_ids()
     records = [peer.apply_logged_members(route.record) for route in range_map.routes]
+    capacities = estimate_row_capacities(peer.manifest.dimensions, records)
     ranges = [
         _describe_range(
             route.interval,
             record,
             record.group_id in leaderless_ids,
             _list_awaited_voters(peer, record),
+            capacity,
         )
-        for route, record in zip(range_map.routes, records, strict=True)
+        for route, record, capacity in zip(range_map.routes, records, capacities, strict=True)
     ]
     peers = [member.peer for record in records for member in record.members]
     domain_counts = {kind: len({getattr(peer, kind) for peer in peers}) for kind in DOMAIN_KINDS}
@@ -103,7 +106,11 @@ def _list_awaited_voters(peer: Peer, record: RangeRecord) -> list[str]:
 
 
 def _describe_range(
-    interval: Interval, record: RangeRecord, is_leaderless: bool, awaited_names: list[str]
+    interval: Interval,
+    record: RangeRecord,
+    is_leaderless: bool,
+    awaited_names: list[str],
+    capacity: int | None,
 ) -> api.RingRange:
     load, members = record.load, record.members
     voters = [member for member in members if member.is_voter]
@@ -152,6 +159,7 @@ def _describe_range(
         leaderless=is_leaderless,
         institutions=sorted({member.peer.institution for member in members} - {""}),
         critical_domains=find_critical_domains(voters),
+        capacity=capacity,
     )
 
 

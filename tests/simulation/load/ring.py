@@ -13,7 +13,7 @@ import numpy as np
 from tests.support.simulation.cpu import Costs, Processor
 from tests.support.simulation.exchange import divide_key_space
 from tests.support.simulation.scenario import build_plain_scenario
-from topicring.balancing.view import compute_range_count
+from topicring.balancing.counts import compute_range_count
 from topicring.bench.workload import DIMENSIONS, format_source, generate_vectors
 from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.model.batch import build_batch

@@ -13,6 +13,7 @@ from topicring.gossip.range_map import RangeMap
 from topicring.membership.leadership import rebalancer
 from topicring.membership.leadership.publisher import RecordPublisher
 from topicring.membership.leadership.reconfigurator import Reconfigurator
+from topicring.model.capacity import decode_capacity
 from topicring.model.errors import UnavailableError
 from topicring.model.impairment import Impairment
 from topicring.protocol import steps
@@ -32,6 +33,10 @@ from topicring.runtime.tasks import Signal
 COMMIT_DELAY = 0.02
 ELECTION_DELAY = 2.0
 ROW_BYTES = 100
+
+
+def get_capacity(peer):
+    return decode_capacity(peer.memory_level) / ROW_BYTES
 
 
 class ModelTable:
@@ -137,6 +142,7 @@ class ModelGroup:
         self.log = ModelLog(self, members)
         self.changed = Signal()
         self.is_growth_limited = False
+        self.is_full = False
         self.load_paced_until = 0.0
         self.search_meter, self.write_meter = RateMeter(model.now), RateMeter(model.now)
         self.space = SimpleNamespace(list_low_space_voters=list)
@@ -243,7 +249,7 @@ class ModelGroup:
         return balancer
 
     def _estimate_table_size(self):
-        return StateSize(*[ROW_BYTES * self.state.table.row_count] * 2)
+        return StateSize(*[ROW_BYTES * self.state.table.row_count] * 3, 0, 0)
 
 
 class ModelHandoffDriver(HandoffDriver):
@@ -281,7 +287,10 @@ class ModelHandoffDriver(HandoffDriver):
                 await asyncio.sleep(timeout)
                 raise UnavailableError("the claimed group has no leader")
             if method is POLL_CAPACITY:
-                return CapacityReply(len(group.members), [])
+                row_count = group.state.table.row_count + request.added_size.byte_count / ROW_BYTES
+                voters = [member.peer for member in group.members if member.is_voter]
+                full_names = [peer.name for peer in voters if get_capacity(peer) < row_count]
+                return CapacityReply(len(voters) - len(full_names), full_names)
             return group.rebalancer.handle_claim(request)
 
         return SimpleNamespace(call=call_group, group_id=participant.group_id)

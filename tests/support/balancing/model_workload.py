@@ -9,7 +9,7 @@ import numpy as np
 from tests.support.batches import encode_vectors
 from topicring.bench import workload
 from topicring.curve.grid import Grid
-from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
+from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES, decode_boundary
 from topicring.model.grid import build_grid
 
 SURGE_SAMPLE_COUNT = 2000
@@ -72,6 +72,13 @@ class ModelWorkload:
         self._load_end_time = now + row_count / rows_per_second
         return row_count / rows_per_second
 
+    def start_growth(self, now, first_row_count, row_count, duration):
+        """Schedule a load that grows exponentially, as the rows of an exchange do over years."""
+        self.start_load(now, row_count, row_count / duration)
+        shares = (self._arrival_times[~self._is_surge] - now) / duration
+        growth = np.log(np.maximum(1.0, shares * row_count / first_row_count))
+        self._arrival_times[~self._is_surge] = now + duration * growth / growth.max()
+
     def start_surge(self, now, duration, writes_per_second):
         self.surge_rate = writes_per_second
         indices = self._rng.permutation(np.flatnonzero(self._is_surge))
@@ -95,15 +102,14 @@ class ModelWorkload:
     def count_rows(self, interval):
         if interval is None:  # Of a new group, before it has adopted its keys.
             return 0
-        samples = self._find_samples(interval)
-        return int(self._rows_below[samples.stop] - self._rows_below[samples.start])
+        return self._count_rows_below(interval.end) - self._count_rows_below(interval.start)
 
     def sample_row_bytes(self, interval, count):
         """The model's rows all have one size."""
         return [1] * count
 
     def get_key_at_rank(self, interval, rank):
-        row = self._rows_below[self._find_samples(interval).start] + rank
+        row = self._count_rows_below(interval.start) + rank
         index = np.searchsorted(self._rows_below, row, side="right") - 1
         # The rows of one sample have consecutive keys.
         offset = int(row - self._rows_below[index])
@@ -147,6 +153,13 @@ class ModelWorkload:
 
     def _compute_row_share(self, interval):
         return self.count_rows(interval) / max(1, int(self._rows_below[-1]))
+
+    def _count_rows_below(self, boundary):
+        """A shift into a very small range may cut through the rows of one sample."""
+        if not (index := bisect_left(self._keys, boundary)):
+            return 0
+        offset = decode_boundary(boundary) - int.from_bytes(self._keys[index - 1])
+        return min(int(self._rows_below[index]), int(self._rows_below[index - 1]) + offset)
 
     def _find_samples(self, interval):
         return slice(bisect_left(self._keys, interval.start), bisect_left(self._keys, interval.end))

@@ -11,7 +11,9 @@ import itertools
 from collections import Counter, deque
 from types import SimpleNamespace
 
-from tests.support.balancing.model_group import COMMIT_DELAY, ModelGroup
+from msgspec.structs import replace
+
+from tests.support.balancing.model_group import COMMIT_DELAY, ROW_BYTES, ModelGroup, get_capacity
 from tests.support.simulation.loop import ProcessKilledError
 from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.scheduler import Scheduler
@@ -20,6 +22,7 @@ from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.joiner import MAX_AVOIDED_GROUPS
 from topicring.membership.lifecycle import FIRST_JOIN_DELAY, MAX_JOIN_DELAY
+from topicring.model.capacity import UNKNOWN_LEVEL, encode_capacity
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.ring import Member, PeerInfo, generate_id
@@ -27,15 +30,26 @@ from topicring.model.slots import assign_slots
 from topicring.protocol import membership_messages
 from topicring.replica.replica import MAINTENANCE_PERIOD
 from topicring.replica.writes.pacing import compute_limited_row_rate
+from topicring.transport.frames import PROTOCOL_VERSION
+from topicring.trust.certificates import NO_LIMITS
 
 TICK = 0.5
+OVERFLOW_USE = 1.2
 # Seconds until a published record is in another map. Each leader and joiner has one of these.
 MAP_DELAYS = (0.5, 1.0, 1.5, 2.0)
 
 
 class RingModel:
     def __init__(
-        self, workload, seed=0, slowdown=1.0, group_size="auto", founder_count=5, manifest=None
+        self,
+        workload,
+        seed=0,
+        slowdown=1.0,
+        group_size="auto",
+        founder_count=5,
+        manifest=None,
+        founder_capacity=None,
+        founder_hosts=None,
     ):
         self.workload = workload
         self.manifest = manifest or Manifest(exchange_id="model", group_size=group_size)
@@ -43,6 +57,7 @@ class RingModel:
         self.last_change_time = self.last_handoff_time = 0.0
         self.action_counts = Counter()
         self.copied_row_count = 0  # Over all members that receive a row.
+        self.first_refusal_row_count = None  # When a range first outgrew 3 of its voters.
         self.groups = {}
         self.death_times = {}  # By peer name.
         self.scheduler = Scheduler(seed)
@@ -53,8 +68,10 @@ class RingModel:
         self._joiner_maps = {delay: RangeMap() for delay in MAP_DELAYS}
         self._joining_names = set()
         self._leaving_names = set()
+        self._overflowed_ids = set()  # Of members that their range has outgrown.
         self._row_counts = {}  # By group id: (generation, rows) at the last tick.
-        peers = [self._create_peer("host", "region") for _ in range(founder_count)]
+        hosts = founder_hosts or ["host"] * founder_count
+        peers = [self._create_peer(host, "region", "", founder_capacity) for host in hosts]
         founders = assign_slots([Member(generate_id(self.rng), peer, True) for peer in peers])
         group = self._create_group(generate_id(self.rng), founders)
         group.state.interval, group.state.generation = KEY_SPACE, 1
@@ -83,13 +100,21 @@ class RingModel:
         highest = max(rate / len(group.members) for rate, group in zip(rates, ranges, strict=True))
         return highest * len(self.get_peer_names()) / sum(rates)
 
+    def list_capacities(self):
+        """Return the rows that each range can hold, in the order of `ranges`."""
+        return [
+            min(get_capacity(member.peer) for member in group.members if member.is_voter)
+            for group in self.ranges
+        ]
+
     def count_stored_rows(self):
         count_rows = self.workload.count_rows
         return sum(count_rows(group.interval) * len(group.members) for group in self.ranges)
 
-    def add_peers(self, count, host="host", region="region", institution=""):
+    def add_peers(self, count, host="host", region="region", institution="", capacity=None):
+        """`capacity` is in rows."""
         for _ in range(count):
-            peer = self._create_peer(host, region, institution)
+            peer = self._create_peer(host, region, institution, capacity)
             self._start_join(peer, self.rng.random(), is_new=True)
 
     def kill_peer(self, name):
@@ -127,7 +152,11 @@ class RingModel:
             send=lambda peer, _, notice: self._deliver_notice(group, peer, notice),
         )
         return SimpleNamespace(
-            runtime=self.runtime, endpoint=endpoint, manifest=self.manifest, directory=group
+            runtime=self.runtime,
+            endpoint=endpoint,
+            manifest=self.manifest,
+            directory=group,
+            get_limits=lambda _: NO_LIMITS,
         )
 
     def spread_record(self, record):
@@ -160,15 +189,27 @@ class RingModel:
         for group in ranges:
             self._charge_growth(group)
             self._update_meters(group, len(ranges))
-            if self._leaving_names and group.process:
+            self._check_capacities(group)
+            if (self._leaving_names or self._overflowed_ids) and group.process:
                 self._repeat_leave_requests(group)
 
     def _is_load_delayed(self):
         """Each batch has rows for every range that is being loaded, so it waits for the slowest."""
         return any(
-            ring_range.is_growth_limited and ring_range.load_paced_until > self.now
+            ring_range.is_full
+            or (ring_range.is_growth_limited and ring_range.load_paced_until > self.now)
             for ring_range in self.ranges
         )
+
+    def _check_capacities(self, group):
+        """A range refuses rows once 3 voters are full. A member leaves beyond its reserve."""
+        row_count = group.state.table.row_count
+        uses = {member: row_count / get_capacity(member.peer) for member in group.members}
+        self._overflowed_ids.difference_update(member.id for member in uses)
+        self._overflowed_ids.update(member.id for member in uses if uses[member] > OVERFLOW_USE)
+        group.is_full = sum(member.is_voter and use > 1 for member, use in uses.items()) > 2
+        if group.is_full and self.first_refusal_row_count is None:
+            self.first_refusal_row_count = self.workload.count_rows(KEY_SPACE)
 
     def _charge_growth(self, group):
         generation, row_count = group.state.generation, group.state.table.row_count
@@ -192,7 +233,7 @@ class RingModel:
 
     def _repeat_leave_requests(self, group):
         for member in group.members:
-            if member.peer.name in self._leaving_names:
+            if member.peer.name in self._leaving_names or member.id in self._overflowed_ids:
                 request = membership_messages.MemberStatusRequest(group.id, member.id, True, None)
                 group.process.spawn(_check_status(group, request))
 
@@ -239,9 +280,18 @@ class RingModel:
         range_map = self._joiner_maps[self.rng.choice(MAP_DELAYS)]
         avoided_ids, delay = deque(maxlen=MAX_AVOIDED_GROUPS), FIRST_JOIN_DELAY
         while self._is_active(peer.name):
-            if group_id is None:
-                record = choose_group(self.manifest, range_map, peer, self.rng, avoided_ids)
+            large_ids = {
+                record.group_id
+                for record in range_map.get_records()
+                if record.load.descriptor_count > get_capacity(peer)
+            }
+            if group_id is None or group_id in large_ids:
+                excluded_ids = {*avoided_ids, *large_ids}
+                record = choose_group(self.manifest, range_map, peer, self.rng, excluded_ids)
                 group_id = record and record.group_id
+            if group_id in large_ids:
+                self._joining_names.discard(peer.name)  # It waits until a range fits.
+                group_id = None
             if (group := self.groups.get(group_id)) and group.process:
                 member = Member(generate_id(self.rng), peer, is_voter=False)
                 request = membership_messages.JoinRequest(group_id, member, is_new)
@@ -254,9 +304,11 @@ class RingModel:
             group_id, delay = None, min(2 * delay, MAX_JOIN_DELAY)
         self._joining_names.discard(peer.name)
 
-    def _create_peer(self, host, region, institution=""):
+    def _create_peer(self, host, region, institution, capacity):
         name = f"peer{next(self._peer_numbers)}"
-        return PeerInfo(name, f"{name}:7000", host, region, institution)
+        level = UNKNOWN_LEVEL if capacity is None else encode_capacity(capacity * ROW_BYTES)
+        peer = PeerInfo(name, f"{name}:7000", host, region, institution, PROTOCOL_VERSION)
+        return replace(peer, memory_level=level, disk_level=level)
 
     def _is_active(self, name):
         return name not in self._leaving_names and name not in self.death_times

@@ -270,6 +270,12 @@ class _RecordingStore(ReplicaStore):
         super().__init__(drive.file_system, file_store)
         self._drive = drive
 
+    def load(self):
+        """It syncs an append that a crash interrupted between the write and the sync."""
+        if stored := super().load():
+            self._record_sync(decompress_command(entry.command) for entry in stored.entries)
+        return stored
+
     def create(self, stored):
         snapshot = replace(stored.snapshot, chunks=list(stored.snapshot.chunks))
         super().create(replace(stored, snapshot=snapshot))

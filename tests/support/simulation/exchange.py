@@ -36,6 +36,7 @@ from topicring.transport.endpoint import Endpoint
 
 logger = logging.getLogger(__name__)
 
+CAPACITY_RATIO = 100
 _SEED_COUNT = 3
 _POLL_INTERVAL = 0.5
 
@@ -214,6 +215,21 @@ class Exchange:
             lambda: find_unconverged_reason({name: node.peer for name, node in self.nodes.items()})
         )
 
+    async def wait_until_stable(self, duration=90.0):
+        """Wait until no range or configuration has changed for `duration`."""
+        versions, change_time = None, self.scheduler.now
+
+        def find_change():
+            nonlocal versions, change_time
+            replicas = [node.replica for node in self.nodes.values()]
+            current = [r and (r.state.generation, r.log.configuration.index) for r in replicas]
+            if current != versions:
+                versions, change_time = current, self.scheduler.now
+            is_stable = self.scheduler.now >= change_time + duration
+            return None if is_stable else "ranges or members keep changing"
+
+        await self.wait_until_resolved(find_change)
+
     async def wait_until(self, condition, poll_interval=_POLL_INTERVAL):
         await self.wait_until_resolved(
             lambda: None if condition() else "the script's condition is false", poll_interval
@@ -265,6 +281,9 @@ class Exchange:
             node.avoids_voting = self._rng.random() < scenario.no_vote_fraction
         if limits := scenario.max_bandwidths:
             node.max_bandwidth = limits[index % len(limits)]
+        if scenario.min_capacity_bytes:
+            exponent = self._rng.choice((0, 1, self._rng.random()))
+            node.capacity_bytes = scenario.min_capacity_bytes * CAPACITY_RATIO**exponent
         node.version -= node.name in self.older_names
         if scenario.trusted_fraction:
             node.trusts_disk = self._rng.random() < scenario.trusted_fraction

@@ -8,6 +8,7 @@ from tests.support.simulation.loop import ProcessKilledError
 from tests.support.simulation.network import SimulatedNetwork
 from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.small_files import MISS_RATE
+from topicring.model.capacity import UNKNOWN_LEVEL, encode_capacity
 from topicring.model.errors import UnavailableError
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import PeerInfo
@@ -29,6 +30,7 @@ class Node:
         self.avoids_voting = False
         self.max_bandwidth = 0
         self.trusts_disk = False  # Applies from the next start on.
+        self.capacity_bytes = 1 << 40  # As published at a start. It is not enforced.
         self.port = 7000  # Change it while the node is down to restart at a new address.
         self.drive = Drive(host)  # The data directory. Replace it while the node is down.
         self.process = self.network = None
@@ -49,6 +51,8 @@ class Node:
     @property
     def info(self):
         host = self.host
+        is_current = self.version == PROTOCOL_VERSION
+        level = encode_capacity(self.capacity_bytes) if is_current else UNKNOWN_LEVEL
         return PeerInfo(
             self.name,
             self.address,
@@ -59,6 +63,8 @@ class Node:
             host.boot_id,
             self.avoids_voting,
             max_bandwidth=self.max_bandwidth,
+            memory_level=level,
+            disk_level=level,
         )
 
     @property

@@ -27,7 +27,7 @@ from tests.support.simulation.row_checks import forbid_false_mismatches
 from tests.support.simulation.scheduler import Scheduler
 from tests.support.simulation.small_files import use_small_files
 from tests.support.simulation.workload import Workload
-from topicring.balancing.view import compute_range_count
+from topicring.balancing.counts import compute_range_count
 from topicring.model.ring import COPY_COUNT
 from topicring.storage.errors import CorruptDataError
 
@@ -135,6 +135,9 @@ async def apply_load(exchange):
     await exchange.wait_until_converged()
     operator.cancel()
     logger.info("converged")
+    if exchange.scenario.min_capacity_bytes:
+        await exchange.wait_until_stable()
+        await exchange.wait_until_converged()
     if names := exchange.scenario.isolated_faults:
         isolated_injector = IsolatedInjector(exchange, workload, injector.model)
         await isolated_injector.run_fault(injector.rng.choice(names))

@@ -46,6 +46,7 @@ class Scenario:
     trusted_fraction: float = 0.0  # Of the peers, which run with `--trust-disk`.
     has_cut_off_operator: bool = False  # Runs each `recover` that needs no grant.
     has_resource_limits: bool = False  # See resources.py.
+    min_capacity_bytes: int = 0  # If set, the peers publish up to 100 times this capacity.
     link_bytes_per_second: float | None = None  # Of each host, each way.
     convergence_timeout: float = 600.0
     institution_count: int = 0  # Hosts belong to them in turn. 0 gives each host its own.
@@ -88,7 +89,7 @@ def generate_scenario(seed, extra_faults=(), **overrides):
         scenario = replace(scenario, isolated_faults=(), recovery_fault=None)
     else:
         scenario = _draw_storage(_draw_operators(_draw_constraints(scenario, rng)))
-        scenario = _draw_layout(scenario)
+        scenario = _draw_capacities(_draw_layout(scenario))
         if "peer_count" not in overrides:
             scenario = _draw_workers(scenario)
         scenario = _draw_networks(scenario)
@@ -126,6 +127,16 @@ def _draw_networks(scenario):
         gateway_count=rng.choice((0, 0, 0, 0, 1, 2)),
         max_bandwidths=rng.choice(((500_000,), (0, 0, 125_000), *[()] * 10)),
     )
+
+
+def _draw_capacities(scenario):
+    """The smallest peers hold from a tenth of the initial rows to all of them."""
+    rng = random.Random(f"{scenario.seed}/capacities")
+    if scenario.initial_row_count < 3000 or rng.random() < 0.3:
+        return scenario
+    row_bytes = 400 + 8 * scenario.dimensions + 2 * scenario.metadata_bytes
+    byte_count = rng.choice((0.1, 0.3, 1.0)) * scenario.initial_row_count * row_bytes
+    return replace(scenario, min_capacity_bytes=int(byte_count))
 
 
 def _draw_layout(scenario):

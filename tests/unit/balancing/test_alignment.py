@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from tests.support.balancing.model_workload import ModelWorkload, sample_vectors
 from tests.support.balancing.ring_model import RingModel
-from topicring.balancing.view import compute_range_count
+from topicring.balancing.counts import MAX_RANGE_COUNT, compute_range_count
 from topicring.cluster.manifest import build_manifest
 
 PEER_COUNT, RANGE_COUNT, ROW_COUNT = 110, 20, 1_500_000
@@ -89,4 +89,5 @@ def test_range_count_rises_gradually_and_rests_at_aligned_counts(manifest, group
     peers_per_range = 20 if group_size == "auto" else group_size
     for range_count in (64, 128, 256, 512):
         peer_count = range_count * peers_per_range
-        assert counts[int(0.97 * peer_count)] == counts[int(1.03 * peer_count)] == range_count
+        expected = min(range_count, MAX_RANGE_COUNT) if group_size == "auto" else range_count
+        assert counts[int(0.97 * peer_count)] == counts[int(1.03 * peer_count)] == expected

@@ -18,6 +18,7 @@ from topicring.balancing.balancer import (
     Split,
     choose_group,
 )
+from topicring.balancing.counts import compute_group_size, compute_range_count
 from topicring.balancing.history import (
     MAX_ELECTION_WAIT,
     MIN_HANDOFF_LIMIT,
@@ -25,7 +26,7 @@ from topicring.balancing.history import (
     RingHistory,
 )
 from topicring.balancing.ranges import TRIGGER_RATIO, RangeLimits, plan_ranges
-from topicring.balancing.view import RingView, compute_group_size, compute_range_count
+from topicring.balancing.view import RingView
 from topicring.model.manifest import Manifest
 from topicring.model.ring import HandoffSummary
 from topicring.model.slots import assign_slots

@@ -3,8 +3,10 @@
 import contextlib
 import logging
 from collections.abc import Iterator
+from functools import partial
 
 from topicring.balancing.balancer import (
+    Action,
     Balancer,
     Cut,
     Donate,
@@ -12,8 +14,6 @@ from topicring.balancing.balancer import (
     Relocate,
     Shift,
     Split,
-    build_split_cut,
-    is_growth_limited,
 )
 from topicring.balancing.cuts import find_edge
 from topicring.balancing.history import SPARE_TIMEOUT
@@ -28,6 +28,7 @@ from topicring.gossip.range_map import RangeMap
 from topicring.membership.founding import create_group, request_offer
 from topicring.membership.leadership.publisher import RecordPublisher
 from topicring.membership.leadership.reconfigurator import Reconfigurator
+from topicring.membership.planning import run_planner
 from topicring.model.errors import TopicringError
 from topicring.model.ring import (
     COPY_COUNT,
@@ -119,7 +120,7 @@ class Rebalancer:
             delay = period * self._runtime.rng.uniform(0.5, 1.5)
             await self._claim_accepted.wait_for(lambda: self._claim, delay)
             state, own = self._replica.state, self._publisher.record
-            is_limited = own is not None and is_growth_limited(own, self._range_map)
+            is_limited = own is not None and self._balancer.is_growth_limited(own, self._range_map)
             self._replica.is_growth_limited = is_limited
             try:
                 if self._claim:
@@ -146,20 +147,20 @@ class Rebalancer:
         leaving_count = sum(state.is_leaving and state.member.is_voter for state in states)
         if not leaving_count:
             self.handoff_failure = None
-        now = self._runtime.get_time()
-        action = self._balancer.plan_action(own, self._range_map, now, leaving_count)
+        action = await self._plan_action(own, leaving_count)
+        self._reconfigurator.set_unsuitable_names(self._balancer.unsuitable_names)
         match action:
             case Shift(target=target, cut=cut):
                 if edge := self._find_edge(own, cut):
                     with self._record_failure(target):
                         await self._check_target_capacity(own, target, edge)
                         await self._hand_off_edge(own, target, edge)
-            case Relocate(target=target):
+            case Relocate(target=target, is_bypass=is_bypass):
                 with self._record_failure(target):
                     await self._check_target_capacity(own, target, own.interval, needs_all=True)
                     participant = _build_participant(target)
                     handoff = await self._transfer_edge(own, participant, own.interval)
-                await self._claim_next_range(handoff)
+                await self._claim_next_range(handoff, is_bypass)
             case Merge(target=target) if not self._is_awaiting_restart(own):
                 with self._record_failure(target):
                     await self._check_merge_capacity(own, target)
@@ -170,6 +171,19 @@ class Rebalancer:
                         await self._split_group(own, edge, member_count)
             case Donate():
                 await self._donate_learners(action)
+
+    async def _plan_action(self, own: RangeRecord, leaving_count: int) -> Action | None:
+        balancer, now = self._balancer, self._runtime.get_time()
+
+        def plan_action(range_map: RangeMap) -> Action | None:
+            return balancer.plan_action(own, range_map, now, leaving_count)
+
+        if not balancer.is_plan_due(self._range_map, now):
+            return plan_action(self._range_map)  # It returns at once, so it needs no thread.
+        action = await run_planner(self._runtime, self._range_map, plan_action)
+        state = self._replica.state
+        has_changed = state.generation != own.generation or state.handoff or self._claim
+        return None if has_changed else action
 
     @contextlib.contextmanager
     def _record_failure(self, target: RangeRecord) -> Iterator[None]:
@@ -216,7 +230,7 @@ class Rebalancer:
         group = self._driver.create_caller(_build_participant(record))
         await check_group_capacity(group, size, needs_all)
 
-    async def _claim_next_range(self, merge: Handoff) -> None:
+    async def _claim_next_range(self, merge: Handoff, is_bypass: bool) -> None:
         """Return once another handoff has replaced `merge`, or else the group has dissolved."""
         replica, get_time = self._replica, self._runtime.get_time
         deadline = get_time() + SPARE_TIMEOUT
@@ -226,11 +240,21 @@ class Rebalancer:
             return replica.state.handoff != merge
 
         while not has_moved_on():
-            claim = self._balancer.choose_claim(self._range_map, get_time(), avoided_ids)
+            members = replica.log.configuration.members
+            choose_claim = partial(
+                self._balancer.choose_claim,
+                now=get_time(),
+                avoided_ids=avoided_ids,
+                members=members,
+                is_bypass=is_bypass,
+            )
+            claim = await run_planner(self._runtime, self._range_map, choose_claim)
+            if has_moved_on():
+                return
             if claim is None or get_time() > deadline:
                 await self._driver.finish_handoff(merge)
                 return
-            source, members = claim.source, replica.log.configuration.members
+            source = claim.source
             target = Participant(replica.identity.group_id, merge.generation, members)
             request = ClaimRequest(
                 source.group_id,
@@ -258,9 +282,10 @@ class Rebalancer:
     async def _serve_claim(self, claim: ClaimRequest) -> None:
         try:
             own = self._publisher.record
-            is_current = own and own.generation == claim.generation and not own.load.handoff
-            cut = build_split_cut(claim.piece_count, claim.basis)
-            if own and is_current and (edge := self._find_edge(own, cut)):
+            if own is None or own.generation != claim.generation or own.load.handoff:
+                return
+            cut = self._balancer.build_claim_cut(own, self._range_map, claim)
+            if edge := self._find_edge(own, cut):
                 handoff = await self._transfer_edge(own, claim.claimant, edge)
                 self._replica.write_meter.rate /= 2
                 await self._driver.finish_handoff(handoff)
@@ -270,7 +295,7 @@ class Rebalancer:
     async def _donate_learners(self, action: Donate) -> None:
         states, target = self._reconfigurator.get_states(), action.target
         if learners := choose_donated_members(
-            states, action.member_count, target, action.region, action.for_voting
+            states, action.member_count, target, action.region, action.for_voting, action.names
         ):
             await self._reconfigurator.remove_learners(learners)
             self._reconfigurator.send_removal_notices(learners, target.group_id)

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 
+from topicring.balancing.counts import compute_group_size, compute_member_limit, has_sibling_limit
 from topicring.balancing.placement import (
     PROBATION_DURATION,
     UNREACHABLE_AFTER,
@@ -18,7 +19,6 @@ from topicring.balancing.placement import (
     plan_members,
     tolerate_saturated_voter,
 )
-from topicring.balancing.view import compute_group_size, compute_member_limit, has_sibling_limit
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.peer_limit import check_peer_limit
@@ -72,6 +72,7 @@ INELIGIBLE_TRANSFER_DELAY = 2.0
 class Reconfigurator:
     def __init__(self, context: ReplicaContext, range_map: RangeMap, replica: Replica) -> None:
         self._context = context
+        self._unsuitable_names: frozenset[str] = frozenset()
         self._range_map = range_map
         self._replica = replica
         self._log = replica.log
@@ -119,9 +120,14 @@ class Reconfigurator:
                 is_on_probation=health.probation_duration < PROBATION_DURATION,
                 avoids_leading=reported is not None and reported.affects_only_leaders,
                 is_lagging=health.is_lagging,
+                is_unsuitable=member.peer.name in self._unsuitable_names,
             )
             states.append(state)
         return tolerate_saturated_voter(states)
+
+    def set_unsuitable_names(self, names: frozenset[str]) -> None:
+        """The members `names` vote only if no other can, within the limits of the spread."""
+        self._unsuitable_names = names
 
     async def admit_member(self, request: JoinRequest) -> Configuration:
         member = request.member

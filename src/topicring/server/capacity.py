@@ -1,0 +1,35 @@
+"""Measures the memory and the disk space that this process can give to a range."""
+
+import contextlib
+import sys
+
+import psutil
+from msgspec.structs import replace
+
+from topicring.model.capacity import encode_capacity
+from topicring.model.ring import PeerInfo
+from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
+from topicring.runtime.host import measure_total_memory
+from topicring.server.settings import ProcessSettings
+from topicring.storage.disk import get_margin_bytes
+from topicring.storage.file_system import measure_files
+from topicring.storage.os_file_system import OsFileSystem
+
+# What a peer's links, buffers and deduplication records add to its memory during a bulk load.
+WORKING_MEMORY_BYTES = 48 << 20
+
+
+def add_capacity(peer: PeerInfo, settings: ProcessSettings) -> PeerInfo:
+    """Return `peer` with its capacity. Call it before the replica is loaded into memory."""
+    memory_bytes = measure_total_memory(settings.max_memory_bytes)
+    memory_bytes -= psutil.Process().memory_info().rss + WORKING_MEMORY_BYTES
+    file_system, directory = OsFileSystem(), str(settings.data_directory)
+    disk_bytes = settings.max_disk_bytes or sys.maxsize
+    with contextlib.suppress(OSError):  # The peer reports a failed disk when it first uses it.
+        used_bytes = sum(measure_files(file_system, directory).values())
+        disk_bytes = min(disk_bytes, file_system.measure_capacity(directory)[0] + used_bytes)
+    return replace(
+        peer,
+        memory_level=encode_capacity(memory_bytes - MEMORY_MARGIN_BYTES),
+        disk_level=encode_capacity(disk_bytes - get_margin_bytes(disk_bytes)),
+    )
