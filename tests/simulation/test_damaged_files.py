@@ -2,13 +2,19 @@
 
 import asyncio
 import math
+from unittest import mock
 
 import pytest
 
 from tests.support.replica import list_keys
+from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.faults.directories import FILE_DAMAGES
 from tests.support.simulation.script import run_script
 from topicring.curve.interval import KEY_SPACE
+from topicring.model.batch import DescriptorBatch
+from topicring.model.keys import split_keys
+from topicring.raft.driver.download import SnapshotDownloader
+from topicring.replica.row_repair import encode_readable_rows
 
 OPTIONS = {"initial_row_count": 2000, "request_rate": 10.0, "has_small_files": True}
 
@@ -24,6 +30,21 @@ async def damage_files(controller, node, damage="flipped bit"):
     for path in await list_segment_paths(node):
         FILE_DAMAGES[damage](node.drive.file_system, path, rng)
     assert node.drive.image.is_corrupt or damage == "unreadable"
+
+
+def damage_row(node, fraction):
+    """Flip a bit of the payload at that fraction of the largest file, or else of its hot part."""
+    segment = node.replica.state.table._segments[0]
+    offset = int(fraction * (segment.cold_bytes or segment.hot_bytes))
+    name = segment.cold.file.ref.name
+    [path] = (path for path, _ in node.drive.list_files() if path.endswith(name))
+    node.drive.file_system.flip_bit(path, 8 * offset)
+
+
+def find_unreadable_keys(node):
+    rows = node.replica.state.table.select_page(KEY_SPACE, 10_000).rows
+    readable = DescriptorBatch.decode(encode_readable_rows(rows), rows.dimensions)
+    return set(split_keys(rows.gather_key_data())) - set(split_keys(readable.key_data))
 
 
 async def wait_for_repair(controller, nodes):
@@ -71,12 +92,54 @@ def test_members_with_damage_repair_themselves_from_the_only_intact_one():
     run_script(damage_most_voters, [5], **OPTIONS)
 
 
+@pytest.mark.parametrize("request_rate", [0.0, 10.0])
+@pytest.mark.parametrize("metadata_bytes", [0, 400])
+def test_members_that_all_have_damage_repair_each_other(metadata_bytes, request_rate):
+    async def damage_all_voters(controller):
+        nodes = controller.get_voters(controller.get_group_ids()[0])
+        await asyncio.sleep(40)
+        for node in nodes:
+            await list_segment_paths(node)
+        replicas = [node.replica for node in nodes]
+        for index, node in enumerate(nodes):
+            for fraction in (0.1 + 0.3 * index, 0.2 + 0.3 * index):
+                damage_row(node, fraction)
+        assert all(map(find_unreadable_keys, nodes)) == bool(metadata_bytes)
+        assert not set.intersection(*map(find_unreadable_keys, nodes))
+        await wait_for_repair(controller, nodes)
+        assert [node.replica for node in nodes] == replicas
+        for node in nodes:
+            assert len(node.replica.state.table.scan(KEY_SPACE, 10_000))
+        cut_power(nodes)
+        start_nodes(nodes)
+
+    options = {"request_rate": request_rate, "metadata_bytes": metadata_bytes}
+    run_script(damage_all_voters, [3], **OPTIONS | options | {"initial_row_count": 600})
+
+
+def test_damaged_deduplication_records_are_replaced_by_the_state_of_another_member():
+    async def damage_records(controller):
+        node = controller.get_voters(controller.get_group_ids()[0])[1]
+        await list_segment_paths(node)
+        replica = node.replica
+        file = min(replica.state.history.list_files(), key=lambda each: each.ref.name)
+        [path] = (path for path, _ in node.drive.list_files() if path.endswith(file.ref.name))
+        node.drive.file_system.flip_bit(path, 0)
+        file.report_damage("a test has flipped a bit")
+        with mock.patch.object(SnapshotDownloader, "fetch_file", return_value=None):
+            await wait_for_repair(controller, [node])
+        await controller.exchange.wait_until(lambda: node.replica not in (None, replica))
+        assert node.replica.identity == replica.identity
+
+    run_script(damage_records, [5], **OPTIONS)
+
+
 def test_registering_the_rows_again_ends_damage_that_every_member_has():
     async def damage_all_voters(controller):
         nodes = controller.get_voters(controller.get_group_ids()[0])
         client, rows = controller.client, nodes[0].replica.state.table.scan(KEY_SPACE, 1000)
         for node in nodes:
-            await damage_files(controller, node)
+            await damage_files(controller, node, "unreadable")
         await asyncio.sleep(120)
         assert all("damaged_copy" in node.peer.get_status().faults for node in nodes)
         for key in list_keys(rows):
@@ -85,7 +148,11 @@ def test_registering_the_rows_again_ends_damage_that_every_member_has():
         await asyncio.sleep(30)
         assert not any("damaged_copy" in node.peer.get_status().faults for node in nodes)
 
-    run_script(damage_all_voters, [3], **OPTIONS | {"request_rate": 0.0, "initial_row_count": 200})
+    run_script(
+        damage_all_voters,
+        [3],
+        **OPTIONS | {"request_rate": 0.0, "initial_row_count": 200, "metadata_bytes": 400},
+    )
 
 
 def test_damaged_copy_stays_until_there_is_space_for_its_repair():

@@ -143,14 +143,14 @@ def merge_segments(
 ) -> Segment:
     """Return a segment of the selected rows, all marked as deleted. This may block.
 
-    It uses the first of `dictionaries` that suits it, or simply the first if it is small.
+    It uses the first of `dictionaries`. Without one, it trains one if it is large.
     """
     payload_lengths = selection.gather_column("payload_lengths")
     cold = selection.take(np.flatnonzero(payload_lengths > MAX_INLINE_BYTES))
     offsets = compute_offsets(payload_lengths[payload_lengths > MAX_INLINE_BYTES])
     dictionary = dictionaries[0] if dictionaries and len(cold) else None
-    if store is not None and offsets[-1] >= MIN_COMPRESSED_BYTES:
-        dictionary = choose_dictionary(cold, dictionaries)
+    if dictionary is None and store is not None and offsets[-1] >= MIN_COMPRESSED_BYTES:
+        dictionary = choose_dictionary(cold, ())
     writer = _RecordWriter(store, dictionary)
     cuts = np.unique(offsets.searchsorted([*range(0, offsets[-1], _CHUNK_BYTES), offsets[-1]]))
     for start, stop in itertools.pairwise(cuts.tolist()):

@@ -21,7 +21,7 @@ from topicring.index.compaction import Compaction
 from topicring.index.compression import Dictionary
 from topicring.index.field_index import estimate_stored_bytes, get_stored_index, lacks_index
 from topicring.index.hits import PendingHits, encode_hits
-from topicring.index.merge_policy import BULK_POLICY, MergePolicy, plan_merge
+from topicring.index.merge_policy import BULK_POLICY, MergePlan, MergePolicy, plan_merge
 from topicring.index.pending_search import PendingSearch
 from topicring.index.row_selection import MAX_CACHED_READ_COUNT, RowSelection, encode_source_stub
 from topicring.index.rows import (
@@ -86,6 +86,7 @@ class DescriptorTable:
         self._rotation = get_rotation(manifest)
         self._is_cosine = manifest.metric == "cosine"
         self._compaction: Compaction | None = None
+        self._rewritten_segments: list[Segment] = []  # Each is due for a merge by itself.
         self._buffer = WriteBuffer()
         self._dictionary: Dictionary | None = None  # That of the buffer's sealed payloads.
         self._set_segments(list(segments))
@@ -403,6 +404,17 @@ class DescriptorTable:
         self._flush_buffer()
         return TableCapture([Span.capture(segment, interval) for segment in self._segments])
 
+    def find_damaged_file(self, segment: Segment) -> StoredFile | None:
+        """Return the segment's file or that of its field index, if it is damaged."""
+        index = get_stored_index(segment)
+        files = segment.cold.file, index.file if index else None
+        return next((file for file in files if file and file.damage), None)
+
+    def request_rewrite(self, segment: Segment) -> None:
+        """Have the next merge copy the live rows of `segment`. A failed one is not repeated."""
+        if segment not in self._rewritten_segments:
+            self._rewritten_segments.append(segment)
+
     def plan_compaction(self, policy: MergePolicy) -> Compaction | None:
         """Return the merge that is due, or None; always None until the last one is finished."""
         if self._compaction is not None:
@@ -411,7 +423,7 @@ class DescriptorTable:
             self._flush_buffer()
         if not all(segment.live_count for segment in self._segments):
             self._set_segments(self._segments)
-        if plan := plan_merge(self._segments, policy):
+        if plan := self._plan_rewrite() or plan_merge(self._segments, policy):
             # The largest source's dictionary saves the most recompression.
             sources = sorted(plan.sources, key=lambda source: -source.cold_bytes)
             self._compaction = Compaction(plan, self.list_dictionaries(sources))
@@ -437,6 +449,12 @@ class DescriptorTable:
         """Return whether a restart would lose an index that takes reads of the disk to build."""
         indexes = (get_stored_index(s) for s in self._segments if not s.is_resident)
         return any(index and not index.is_persisted for index in indexes)
+
+    def _plan_rewrite(self) -> MergePlan | None:
+        while self._rewritten_segments:
+            if (segment := self._rewritten_segments.pop()).live_count:
+                return MergePlan([segment])
+        return None
 
     def _create_view(self, *, is_frozen: bool, store: FileStore | None = None) -> TableView:
         self.is_searched = True

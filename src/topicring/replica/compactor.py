@@ -106,6 +106,11 @@ class Compactor:
         is_idle = policy is IDLE_POLICY and not self._is_running
         self._is_compact = is_idle and not table.find_unindexed_segment(must_be_large=True)
 
+    def resume_merges(self) -> None:
+        """Call after a repair: a merge that met the damage may succeed now."""
+        self._is_paused = self._is_compact = False
+        self.check_table()
+
     def check_idle_table(self) -> None:
         """Called every few seconds: merge more thoroughly as the writes slow down."""
         max_rows = MAX_STEADY_ROWS if self._is_serving_queries() else MAX_UNLOADED_ROWS

@@ -26,6 +26,7 @@ from topicring.replica.compactor import Compactor
 from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.split_rows import SplitCapture, capture_split
 from topicring.replica.meter import RateMeter
+from topicring.replica.row_repair import RowRepairer
 from topicring.replica.sealer import Sealer
 from topicring.replica.space import SpaceMonitor
 from topicring.replica.state.machine import RangeMachine
@@ -81,6 +82,8 @@ class Replica:
             self._handle_log_failure,
         )
         self.machine.get_acknowledged_index = self._get_acknowledged_index
+        self._row_repairer = RowRepairer(context, self.log, self.machine)
+        self.log.set_state_repair(self._repair_segments)
         self.read_policy = context.read_policy
         self.range_map = context.directory.range_map
         self.space = SpaceMonitor(context, self.log, self.machine, on_failure)
@@ -238,6 +241,11 @@ class Replica:
         """A group of fewer than 3 members has accepted no write: all its rows are initial ones."""
         is_initial = len(self.log.configuration.members) < COPY_COUNT
         return self.log.last_index if is_initial else self.log.acknowledged_index
+
+    async def _repair_segments(self) -> bool:
+        has_progress = await self._row_repairer.repair_segments()
+        self._compactor.resume_merges()
+        return has_progress
 
     def _handle_log_failure(self, error: Exception) -> None:
         self.is_closed = True  # The state may lack a command that is no longer pending.

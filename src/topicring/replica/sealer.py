@@ -48,12 +48,14 @@ class Sealer:
     def seal_command(self, command: Command) -> Command:
         """Return `command`, or its sealed form. It must be the next entry of the log."""
         message = command.write if isinstance(command, TimedWrite) else command
-        if not isinstance(message, Registration | Stage) or len(message.rows) < MIN_SEALED_BYTES:
+        if not isinstance(message, Registration | Stage):
             return command
         self._bytes_until_check -= len(message.rows)
         if self._bytes_until_check < 0 and not self._is_choosing:
             self._check_dictionary()
         state = self._machine.state
+        if len(message.rows) < MIN_SEALED_BYTES:
+            return command
         if state.dictionary is None or DictionaryChange in map(
             type, self._machine.pending.values()
         ):

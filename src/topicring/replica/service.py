@@ -51,7 +51,7 @@ from topicring.protocol.replica_messages import (
     WriteResult,
 )
 from topicring.replica.context import ReplicaContext
-from topicring.replica.reads.cold import ColdReply, complete_reply
+from topicring.replica.reads.cold import ColdReply, complete_reply, load_from_disk
 from topicring.replica.reads.filtered_search import FilteredSearchService
 from topicring.replica.reads.freshness import (
     Pending,
@@ -67,6 +67,7 @@ from topicring.replica.reads.scans import scan_table
 from topicring.replica.reads.search import attempt_search, restrict_reply
 from topicring.replica.reads.wide_search import WideSearchService
 from topicring.replica.replica import Replica
+from topicring.replica.row_repair import FETCH_ROWS, MAX_REPLY_BYTES, encode_readable_rows
 from topicring.replica.space import REPORT_LOW_SPACE, REPORT_SPARE_BYTES
 from topicring.replica.state.deletions import may_change_deletions
 from topicring.replica.verification import GET_ROW_HASH
@@ -106,6 +107,7 @@ class ReplicaService:
             context.endpoint.register(method, self._handle_write)
             context.endpoint.set_relay_check(method, self._check_writer_version)
         context.endpoint.register(GET_ROW_HASH, self._handle_row_hash)
+        context.endpoint.register(FETCH_ROWS, self._handle_row_fetch)
         context.endpoint.register(GET_LANDMARKS, self._handle_landmarks)
         context.endpoint.register(COUNT_ROWS, self._handle_count)
         context.endpoint.register(CHECK_DELETIONS, self._handle_deletion_check)
@@ -266,6 +268,13 @@ class ReplicaService:
 
     async def _handle_row_hash(self, check_id: int, _: Sender) -> RowHash | None:
         return await self.replica.verifier.wait_for_hash(check_id) if self.replica else None
+
+    async def _handle_row_fetch(self, request: tuple[GroupId, bytes], _: Sender) -> bytes:
+        group_id, keys = request
+        if (replica := self.get_replica(group_id)) is None:
+            raise UnavailableError(f"this peer holds no range of group {group_id:x}")
+        rows = replica.state.table.select_keys(keys, MAX_REPLY_BYTES)
+        return await load_from_disk(self._context.runtime, lambda: encode_readable_rows(rows))
 
     def _handle_low_space(self, ids: tuple[GroupId, MemberId], _: Sender) -> None:
         group_id, member_id = ids

@@ -17,6 +17,7 @@ from tests.support.reference_table import (
 from tests.support.segment_files import RecordingStore, search_table, use_small_segments
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.index import segment_file
+from topicring.index.building import choose_dictionary
 from topicring.index.hits import PendingHits
 from topicring.index.merge_policy import IDLE_POLICY
 from topicring.index.records import hash_source
@@ -258,17 +259,20 @@ def test_sources_with_equal_hashes_are_told_apart():
         assert len(HITS_DECODER.decode(result.encoded_hits)) == count
 
 
-def test_merges_keep_a_dictionary_until_the_payloads_change():
+def test_dictionary_stays_until_the_payloads_change():
     table, _ = store_rows(generate_batch(120))
     store, dictionary = RecordingStore(), table._segments[0].dictionary
     table.upsert(generate_batch(30, seed=1))
     table.capture()
     compact_table(table, store=store)
     assert [segment.dictionary for segment in table._segments] == [dictionary]
+    assert choose_dictionary(table.sample_rows(KEY_SPACE, 1000), [dictionary]) is dictionary
     rng = np.random.default_rng(2)
     metadata = [{"text": rng.bytes(100).hex()} for _ in range(100)]
     table.upsert(build_sorted_batch(MANIFEST, rng.random((100, 2)), metadata=metadata))
     expected = table.scan(KEY_SPACE, 1000)
+    new_dictionary = choose_dictionary(table.sample_rows(KEY_SPACE, 1000), [dictionary])
+    table.upsert(expected.slice(0, 1), new_dictionary)
     compact_table(table, store=store)
-    assert table._segments[0].dictionary not in (None, dictionary)
+    assert table._segments[0].dictionary is new_dictionary not in (None, dictionary)
     assert table.scan(KEY_SPACE, 1000) == expected

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 from topicring.model.clocks import ClockReading
@@ -68,6 +68,9 @@ class ReplicatedLog(Driver):
 
     def set_write_barrier(self, barrier: WriteBarrier) -> None:
         self._writer.barrier = barrier
+
+    def set_state_repair(self, repair_state: Callable[[], Awaitable[bool]]) -> None:
+        self._snapshots.repair_state = repair_state
 
     def record_space(self, space: DiskSpace) -> None:
         """The owner measures the disk. If it is nearly full, a checkpoint frees what it can."""

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from topicring.model.ring import MemberId
 from topicring.protocol.raft_state import SnapshotPoint
@@ -55,6 +55,8 @@ class SnapshotManager:
         self.downloader = SnapshotDownloader(runtime, disk, node.local, messenger)
         self.entry_source = EntrySource(disk, node, applier)
         self.repair_warning = ActiveWarning(logger)
+        # Set by the owner. True if the state will soon do without one of its damaged files.
+        self.repair_state: Callable[[], Awaitable[bool]] = lambda: asyncio.sleep(0, False)
         self._puller = EntryPuller(runtime, node, applier, messenger, can_act)
         self._schedule = CheckpointSchedule(node.local.peer.name, disk, applier)
         self._runtime = runtime
@@ -66,7 +68,7 @@ class SnapshotManager:
         self._messenger = messenger
         self._space = DiskSpace(0, 0)
         self._scrubbed_at = runtime.get_time()
-        self._next_damage_check = -math.inf
+        self._next_damage_check = self._next_repair_time = -math.inf
         self._has_damage = False
         self._started_count = self._finished_count = self._requested_count = 0  # Of checkpoints.
         self._checkpoint_finished = Signal()
@@ -94,8 +96,9 @@ class SnapshotManager:
     def has_job(self, now: float) -> bool:
         if now >= self._next_damage_check:
             self._next_damage_check = now + _DAMAGE_CHECK_PERIOD
-            self._has_damage = bool(self._disk.list_damaged_files())
-            if not self._has_damage:
+            damaged_files = self._disk.list_damaged_files()
+            self._has_damage = bool(damaged_files) and now >= self._next_repair_time
+            if not damaged_files:
                 self.repair_warning.clear()
                 if now < self._node.local.lease.expiry:
                     self.downloader.drop_files()  # It has caught up without them.
@@ -193,21 +196,25 @@ class SnapshotManager:
 
     async def _repair_files(self) -> None:
         """The damaged files stay until their replacements are stored."""
+        self._has_damage = False
+        used_refs = {file.ref for file in self._applier.machine.list_files()}
+        if any(file.ref not in used_refs for file in self._disk.list_damaged_files()):
+            await self._save_checkpoint()
         for file in self._disk.list_damaged_files():
             logger.error("repairing the stored file %s: %s", file.ref.name, file.damage)
             await self._disk.repair_file(file, None)
             if file.damage and (replacement := await self.downloader.fetch_file(file.ref)):
                 await self._disk.repair_file(file, replacement)
-        if self._disk.list_damaged_files():
+        if not self._disk.list_damaged_files():
+            self.repair_warning.clear()
+            return
+        if not await self.repair_state():
             await self._replace_checkpoint()
             self.repair_warning.set(
                 "a stored file is damaged, and no other member has supplied a copy yet; keep the "
                 "peer running, and check the other members and the space under --data-dir"
             )
-            self._next_damage_check = self._runtime.get_time() + _REPAIR_RETRY_DELAY
-        else:
-            self.repair_warning.clear()
-        self._has_damage = False
+        self._next_repair_time = self._runtime.get_time() + _REPAIR_RETRY_DELAY
 
     async def _replace_checkpoint(self) -> None:
         """Store another member's state as a checkpoint of this log, and raise to have it loaded."""
