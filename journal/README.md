@@ -32,6 +32,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 ## Writes
 
 - [Bulk loads on 1,000 peers](bulk-load.md)
+- [Sealed rows, and the cost of a loaded row](sealed-rows.md)
 - [Proving that no proxy resent a write](connection-id.md)
 - [What a deduplication record holds, and for how long](deduplication.md)
 - [Deduplication without ceilings, and one check for late writes](record-runs.md)

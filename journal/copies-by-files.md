@@ -40,8 +40,16 @@ After 60 s away beside 500 writes a second, a member received 40 MB. One that st
 Without an identical file, the member needs another's state, but not its log. So it stores that state as a checkpoint of its own log, once it has applied the same index, and loads its replica again.
 Installing it as a snapshot would have dropped synced entries, and a leader cannot do that at all.
 
-0.5.0 rewrote any damage from memory, even on all members at once. With payloads on disk that is impossible. Combining intact blocks of several damaged copies works only for identical files, and fetching rows by key
-needs a rebuild of the segment; neither was built.
+0.5.0 rewrote any damage from memory, even on all members at once. With payloads on disk, that needs the rows of other members.
+
+| If no member is intact | Outcome |
+|---|---|
+| Combine the intact blocks of several copies | Reasoned. It works only for identical files. |
+| Rebuild the damaged block | Reasoned. It may hold deleted rows, which no member has. |
+| **Fetch the unreadable rows by key, and upsert them** | Chosen. The hot part has each row's digest, so a fetched row is verified without a log position, and the upsert changes no replicated state. An ordinary merge then reads no damaged block. |
+
+It runs before the copy of a state, which remains for deduplication records. The first test flipped a bit in each file of each member, and never ended: in files of one block, that had destroyed
+the same rows everywhere. If every member has damaged deduplication records, they stay damaged until later writes evict them.
 
 ## A split
 

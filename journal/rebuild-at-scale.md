@@ -36,4 +36,12 @@ The private memory of one peer, in MiB, while 250,000 tiny rows arrive in batche
 
 So the likely cause is the merge that follows a load. A range of that size is one segment, all its rows are copied at once, and
 `merge_segments` also holds their uncompressed payloads and a scratch buffer of the same size. Every peer starts that merge within the same few seconds.
-Not yet tried: encoding the payloads in chunks, and a lower bound on a segment's rows.
+
+| Change | Result (`benchmarks/bulk_load.py`, one run each) |
+|---|---|
+| A merge decodes one inline payload at a time | One peer's peak fell from 157 to 126 MiB. 0.5.0 has 113 by the same method. |
+| Two segments instead of one, which would halve the copy | Rejected: with evicted caches, a search of 250,000 `embedding` rows took 354, 393 and 434 µs in 1, 2 and 3 segments. |
+| Each member delays that merge by up to 16 s at random | The highest mean of 20 peers after the load is 91 MiB, which is the level at its end. 0.5.0 has 87. |
+
+The guess that the steady 73 MiB were mostly waste was wrong. They are 19 of the empty peer, 6 of pages that it has stopped sharing with its parent, 39 of the table, 7 of deduplication records,
+which expire, and 2 others.

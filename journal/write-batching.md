@@ -92,7 +92,7 @@ hot topic. And after a leader's crash, a standby member lacks the last entries, 
 
 A longer hold saves more, and only when CPU is scarce: at 10 writes a second, 0.25 s leaves 2.9 appends. So the period now also follows the host's load. The loop's lag alone reacts only near saturation.
 
-## Sealed batches: not built
+## Bulk loads, before [sealed rows](sealed-rows.md)
 
 A bulk load of realistic rows into 20 copies takes 865 µs a row, against 838 in 0.5.0. Of the 39 µs on each member, merges take 14, flushes 4 and checkpoints 2. Sealed batches would remove about 9, so
 they cannot reach the goal of 0.2 while every member merges for itself. Updating no learner during a load, and letting each copy the files afterwards, would give an estimated 2.2 times the rate.

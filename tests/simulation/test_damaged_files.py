@@ -169,7 +169,7 @@ def test_damaged_copy_stays_until_there_is_space_for_its_repair():
         for other in controller.exchange.nodes.values():
             other.drive.capacity_bytes = math.inf
         await wait_for_repair(controller, [node])
-        await asyncio.sleep(22)  # If a merge has replaced the file, the next attempt finds that.
+        await asyncio.sleep(2)  # The member checks its files once a second.
         assert "damaged_copy" not in node.peer.get_status().faults
 
     run_script(damage_full_disk, [3], **OPTIONS | {"request_rate": 0.0})

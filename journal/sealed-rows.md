@@ -1,0 +1,70 @@
+# Sealed rows, and the cost of a loaded row
+
+## Problem
+
+With segment files, a bulk load of realistic rows took as much CPU as in 0.5.0, where 0.3 of that was required with 5 copies and 0.2 with 20. Each member decompressed an entry,
+hashed each payload three times, compressed it again at some merge, and copied it 5 to 6 times. On real hosts, a copy of 540 bytes caused 3.3 to 5 KB of disk writes.
+
+Unless stated, figures are µs of CPU a row, from single runs on 4 cores of a shared Xeon virtual machine at a load average of 15 to 30. The same code varied by 25% between runs.
+
+## The floor
+
+| Work, with warm caches | Times | µs |
+|---|---|--:|
+| Parse 1.2 KB of JSON, encode the payload, and compute the key | 1 | 8 |
+| Compress the payload, and hash it | 1 | 7 |
+| Encrypt, send, receive and log 520 bytes | Each copy | 3 |
+| Deduplicate, and build a searchable segment | Each copy | 2 |
+| Write it, and merge it once into key order | Each copy | 2 |
+
+By these estimates, 5 copies take 50 and 20 take 155. The requirements are about 66 and 150 on this machine. So 20 copies cannot meet theirs while every member follows the log.
+
+## Compressing once
+
+| Option | Outcome |
+|---|---|
+| Ship a sealed segment as a file, which an entry names | Reasoned. A large ring's load gives a range 55 rows a request, which is no segment. It would also change what an acknowledgement waits for. |
+| Keep payloads in append-only files, apart from the keys | Reasoned. Merges would copy no payload, but exports, shifts and index builds would read at random, and the files would need their own garbage collection. |
+| Members install another member's merged files | Reasoned. A transfer costs about 3, and a merge that copies frames about 1.5. |
+| Seal at the entry peer | Reasoned. It would relieve the leader, but every peer would need every range's dictionary. |
+| **The leader replaces each long payload by its frame and its hashes, inside the batch** | Chosen. No commit rule changes, and the code that slices, buffers and checks batches is the same. |
+
+The dictionary is replicated state, and a log command changes it. While that command is unapplied, the leader seals nothing, so a sealed row always uses the dictionary at its position.
+A sealed payload starts with the stub that an applied deletion already used, so the checks of pending writes needed no change. A shift's stages are sealed by the target's leader.
+
+Members first tested the dictionary at each large merge. That was a third of the merges' time in a slow load, and could make them recompress what the leader had sealed. Now only the leader tests it.
+
+## Each change by itself
+
+| Change | Before | After |
+|---|--:|--:|
+| Sealing: 5 peers, 500,000 rows, against 0.5.0 | 219 | 137 |
+| Entry peer: the check for repeated keys, in a kernel | 9.8 | 1.5 |
+| Entry peer: the search for the items' separators, in a kernel | 5.8 | 1.5 |
+| Entry peer: `struct` instead of `numpy.asarray` for the vectors | 2.9 | 1.6 |
+| One member's state machine and merges, 500,000 rows: sealed digests read by a kernel, a key merge without reference counts, and checkpoints every 16 MiB instead of 8 (only in this test) | 8.3 | 6.5 |
+| No landmarks are built during a load without queries | 8.5% of a load with a 20 ms round trip | Not measured again |
+
+The check for repeated keys had a fast path for texts whose strings are all distinct, which no batch is.
+
+One member's merges, with 1.25M realistic rows in writes of 55. The ratio is that at which small segments merge, and the overlays may reach that many full segments.
+
+| Ratio; overlays | Merged copies of a row | Bytes written, without the log | µs | 250,000 tiny rows: copies |
+|---|--:|--:|--:|--:|
+| 3; 1 | 5.1 | 2,847 | 8.9 | 2.9 |
+| 7; 1 | 4.3 | 2,677 | 9.0 | 2.0 |
+| **7; 1.5** | 3.6 | 2,313 | 8.9 | 2.0 |
+| 15; 1.5 | 3.5 | 2,396 | 9.0 | 2.0 |
+
+The guess that CPU would fall with the copies was wrong, or lost in the noise: a merge of more sources costs more for each row. The gain is in disk writes. More overlays would save further
+copies, but stay in memory and on disk until every partition has merged, so the peak would approach twice the table.
+
+## Not built: learners that copy files after a load
+
+A learner could skip the log of a load, and copy the files afterwards for about 3 µs a realistic row instead of 13. That is the only way found to the requirement for 20 copies, and would by
+arithmetic halve a load of tiny rows. But a split takes its founders from the current learners, and an impaired learner is replaced. A first query would find 5 members, and the other 15 copies
+would be paced beside the queries. Each learner would also hold two copies for a time.
+
+## Field indexes
+
+Once a range is quiet, each member builds the field indexes of its large segments, even if no filter has been used. That takes 15 µs a realistic row, which is as much as its load.
