@@ -41,7 +41,7 @@ Members first tested the dictionary at each large merge. That was a third of the
 | Sealing: 5 peers, 500,000 rows, against 0.5.0 | 219 | 137 |
 | Entry peer: the check for repeated keys, in a kernel | 9.8 | 1.5 |
 | Entry peer: the search for the items' separators, in a kernel | 5.8 | 1.5 |
-| Entry peer: `struct` instead of `numpy.asarray` for the vectors | 2.9 | 1.6 |
+| Entry peer: all decoding and encoding, with those two and `struct` instead of `numpy.asarray` | 28 | 12 |
 | One member's state machine and merges, 500,000 rows: sealed digests read by a kernel, a key merge without reference counts, and checkpoints every 16 MiB instead of 8 (only in this test) | 8.3 | 6.5 |
 | No landmarks are built during a load without queries | 8.5% of a load with a 20 ms round trip | Not measured again |
 

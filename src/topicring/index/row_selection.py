@@ -61,6 +61,8 @@ class RowSelection:
         """
         if not (sources := [source for source in sources if len(source[1])]):
             return cls(dimensions, [])
+        if len(sources) == len(sources[0][1]) == 1:  # As in most lookups.
+            return cls.from_rows(sources[0][0], sources[0][1])
         segments, row_lists = zip(*sources, strict=True)
         bounds = compute_offsets(np.array(list(map(len, row_lists))))
         rows = np.concatenate(row_lists, out=allocate_array(bounds[-1], np.int64))

@@ -134,6 +134,16 @@ def find_source_rows(columns: Columns, source_field: bytes) -> NDArray[np.uint32
 
 
 @compile_kernel()
+def find_source_segments(segments: ColumnsList, source_field: bytes) -> Rows:
+    """Return the indices of the segments in which `find_source_rows` finds a row."""
+    indices, count = np.empty(len(segments.items), np.int64), 0
+    for index, columns in enumerate(segments.items):
+        indices[count] = index
+        count += len(find_source_rows(columns, source_field)) > 0
+    return indices[:count]
+
+
+@compile_kernel()
 def sample_rows(states: Bytes, start: int, stop: int, step: int) -> Rows:
     """Return the middle one of each `step` live rows from `start` to `stop`."""
     rows, row_count = np.empty((stop - start) // step + 1, np.int64), 0

@@ -29,6 +29,7 @@ from topicring.index.rows import (
     delete_rows,
     filter_rows,
     find_rows,
+    find_source_segments,
     sample_rows,
     sum_checksums,
 )
@@ -321,8 +322,10 @@ class DescriptorTable:
         source_field = b"" if source is None else encode_source_field(source)
         if self._may_buffer_match(prefix, source):
             self._flush_buffer()
-        sources, limit = [], min(limit, sys.maxsize)
-        for segment in self._segments:
+        sources, limit, segments = [], min(limit, sys.maxsize), self._segments
+        if source_field:
+            segments = [segments[i] for i in find_source_segments(self._columns, source_field)]
+        for segment in segments:
             span = segment.find_span(interval)
             rows = filter_rows(segment.columns, span.start, span.stop, limit, prefix, source_field)
             sources.append((segment, rows))
