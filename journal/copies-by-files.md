@@ -20,6 +20,9 @@ Files are larger than the compressed stream for tiny rows (163 against 119 bytes
 
 Members merge independently, so their files are rarely identical. After an interruption the receiver asks for the same source, by naming all others as avoided.
 
+Beside queries, a group spaced its copies to 16 MiB/s of encoded rows, which had cost a receiver half a core. With files, that delayed each copy of 1.25M realistic rows by 75 s for 4 s of CPU.
+Half a core is now about 96 MiB/s of files, or 7 s. The effect on queries was not measured again.
+
 ## Catching up
 
 | Option | Why not |

@@ -134,9 +134,9 @@ class SnapshotDownloader:
             self.lacks_capacity = True
             await self._wait_for_capacity(str(error))
             return
-        logger.info("could not fetch a snapshot: %s", error)
-        now = self._runtime.get_time()
-        is_waiting = isinstance(error, OverloadedError)
+        now, is_waiting = self._runtime.get_time(), isinstance(error, OverloadedError)
+        level = logging.DEBUG if is_waiting else logging.INFO
+        logger.log(level, "could not fetch a snapshot: %s", error)
         self._failing_since = math.inf if is_waiting else min(self._failing_since, now)
         if now - self._failing_since >= _WARNING_DELAY:
             self.warning.set(

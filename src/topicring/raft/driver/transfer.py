@@ -46,9 +46,10 @@ _PART_COMPRESSION_LEVEL = 1
 # Over all transfers of one source. A stream counts before compression.
 _MAX_STREAM_BYTES_PER_SECOND = 200 << 20
 _MAX_FILE_BYTES_PER_SECOND = 600 << 20
-# A group that answers queries spaces its transfers to this mean rate, which costs the receivers
+# A group that answers queries spaces its transfers to these mean rates, which cost the receivers
 # about half a core. See journal/returning-peers.md.
-_PACED_BYTES_PER_SECOND = 16 << 20
+_PACED_STREAM_BYTES_PER_SECOND = 16 << 20
+_PACED_FILE_BYTES_PER_SECOND = 96 << 20
 _MIN_PACED_READ_RATE = 10.0
 _MAX_PACED_LOG_BYTES = 32 << 20  # The log is not trimmed while a member waits for its transfer.
 # The leader serves a smaller state itself, which takes less time than a link to another member.
@@ -136,8 +137,10 @@ class SnapshotSource:
         if leader is None:
             raise NotLeaderError(f"this member does not lead term {local.term}")
         size = self._applier.machine.estimate_size()
+        paced_duration = size.snapshot_bytes / _PACED_FILE_BYTES_PER_SECOND
         if local.log.configuration.version < PROTOCOL_VERSION_6:
             size = size.adapt_to_release_0_5()
+            paced_duration = size.byte_count / _PACED_STREAM_BYTES_PER_SECOND
         if not size.fits_in(request.free_memory_bytes, request.free_disk_bytes):
             return SourceReply(None, local.term, 0, size)
         followers = [
@@ -151,7 +154,7 @@ class SnapshotSource:
         if is_paced and self._needs_pacing(leader, read_rates):
             raise OverloadedError("snapshot transfers are paced while the group answers queries")
         if request.sender_id != self._paced_id or now >= self._next_paced_start:
-            self._next_paced_start = now + size.byte_count / _PACED_BYTES_PER_SECOND
+            self._next_paced_start = now + paced_duration
             self._paced_id = request.sender_id
 
         def rank_source(member: Member) -> tuple[float, ...]:
