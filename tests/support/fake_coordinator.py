@@ -163,6 +163,9 @@ class FakeEndpoint:
     def watch_blocked_links(self, callback):
         """No link is ever blocked."""
 
+    def is_receiving(self, name):
+        return False
+
     def report_late_call(self, name):
         """No call takes a relay."""
 

@@ -14,6 +14,7 @@ from topicring.routing.breaker import PROBE_INTERVAL, CircuitBreaker
 
 # A range is overloaded once this many of its members shed a read: as many as there are partners.
 MAX_SHEDDING_MEMBERS = 2
+RECEIVING_RECHECK_DELAY = 0.05
 
 
 class Subrequest(msgspec.Struct, gc=False):
@@ -156,6 +157,11 @@ class Failover:
         context = self._context
         if context.breakers.is_isolated() and now < self._half_time:
             subrequest.retry_time = self._half_time
+            return None
+        if any(map(context.endpoint.is_receiving, subrequest.pending_names)):
+            # A second copy of a large reply would share the same slow link.
+            subrequest.retry_time = now + RECEIVING_RECHECK_DELAY
+            subrequest.stall_time = max(subrequest.stall_time, subrequest.retry_time)
             return None
         peer = context.replicas.choose_peer(record, subrequest.tried_names)
         is_refused = (

@@ -56,9 +56,13 @@ AnswerCallback = Callable[[QueryAnswer | Exception], None]
 
 def create_plan(context: CoordinatorContext, query: ClientQuery) -> "SearchPlan":
     """Return the plan of a query that every row qualifies for."""
-    landmarks = context.landmarks
-    landmarks.request_check(context.get_time())
-    if landmarks.is_predicting and query.radius == math.inf:
+    landmarks, now = context.landmarks, context.get_time()
+    landmarks.request_check(now)
+    if (
+        landmarks.is_predicting
+        and query.radius == math.inf
+        and landmarks.can_afford_prediction(now)
+    ):
         plan = SpeculativeSearchPlan(context, query)
         estimate = landmarks.estimate_radius(query.vector, plan.find_home(context.get_partition()))
         plan.set_prediction(context.radius_predictor.predict_radius(query.k, estimate))

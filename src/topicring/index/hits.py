@@ -61,29 +61,36 @@ class PendingHits:
 
     def load_payloads(self) -> int:
         """Like `load`, and leave the hits encoded. Return the number of cache misses."""
-        missing_gaps = []
-        while not self.try_load():
-            missing_gaps.append(gap := self._gaps.pop())
-            self._segments[gap[2]].cold.payloads.prefetch_span(*gap[3:])
-        self._gaps = missing_gaps[::-1]
+        if self.try_load():
+            return 0
+        missing_count = len(self._gaps)
+        for _, _, index, start, stop in self._gaps:
+            self._segments[index].cold.payloads.prefetch_span(start, stop)
         self._fill_gaps(may_block=True)
-        return len(missing_gaps)
+        return missing_count
 
     def try_load(self) -> bool:
-        """Read cached payloads, and return False at the first that is not. This never blocks."""
+        """Read the cached payloads, and return whether none is missing. This never blocks.
+
+        Recent versions of Linux also start to read the missing ones.
+        """
         try:
             self._fill_gaps(may_block=False)
-        except (BlockingIOError, CorruptDataError):  # `load` raises the second again.
+        except CorruptDataError:  # `load` raises it again.
             return False
-        return True
+        return not self._gaps
 
     def _fill_gaps(self, may_block: bool) -> None:
-        gaps, segments, encoded = self._gaps, self._segments, memoryview(self.encoded)
-        while gaps:
-            start, stop, index, record_start, record_stop = gaps[-1]
-            payload = segments[index].read_cold_payload(record_start, record_stop, may_block)
-            encoded[start:stop] = payload
-            gaps.pop()
+        segments, encoded, missing_gaps = self._segments, memoryview(self.encoded), []
+        for gap in self._gaps:
+            start, stop, index, record_start, record_stop = gap
+            try:
+                payload = segments[index].read_cold_payload(record_start, record_stop, may_block)
+            except BlockingIOError:
+                missing_gaps.append(gap)
+            else:
+                encoded[start:stop] = payload
+        self._gaps = missing_gaps
 
 
 @compile_kernel()

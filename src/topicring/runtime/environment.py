@@ -21,6 +21,7 @@ from topicring.runtime.host import (
     measure_host_busy_time,
     measure_spare_cpu_time,
 )
+from topicring.runtime.jobs import run_job
 
 T = TypeVar("T")
 
@@ -66,7 +67,7 @@ class Runtime(Protocol):
         Niceness counts only within a scheduling group, so not across containers or services.
         """
 
-    async def run_disk_read(self, function: Callable[[], T]) -> T:
+    def run_disk_read(self, function: Callable[[], T]) -> asyncio.Future[T]:
         """Like `run_in_worker`, for a brief read that waits for the disk and for no long job."""
 
 
@@ -123,8 +124,11 @@ class SystemRuntime:
     async def run_at_low_priority(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._low_priority_worker, function)
 
-    async def run_disk_read(self, function: Callable[[], T]) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._disk_readers, function)
+    def run_disk_read(self, function: Callable[[], T]) -> asyncio.Future[T]:
+        """`run_in_executor` chains two futures, which costs as much as reading 5 payloads."""
+        future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+        self._disk_readers.submit(lambda: None if future.done() else run_job(function, future))
+        return future
 
 
 def _lower_thread_priority() -> None:

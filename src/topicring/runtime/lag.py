@@ -5,6 +5,7 @@ explains why load shedding and pause detection read timers of their own.
 """
 
 import asyncio
+import math
 import operator
 from collections.abc import Awaitable
 from typing import NamedTuple, TypeVar
@@ -29,6 +30,24 @@ class CpuUsage(NamedTuple):
     @property
     def cpu_share(self) -> float:
         return self.cpu_time / self.duration
+
+
+class HostLoadMeter:
+    """Reads the host's counters only when it is asked, and at most once in `period` seconds."""
+
+    def __init__(self, runtime: Runtime, period: float) -> None:
+        self._runtime = runtime
+        self._period = period
+        self._reading = -math.inf, 0.0  # A time, and the host's busy time until then.
+        self._busy_share = 0.0
+
+    def get_busy_share(self, now: float) -> float:
+        """Return the busy share of the host's cores between the last two readings."""
+        previous_time, previous_busy_time = self._reading
+        if now >= previous_time + self._period:
+            _, busy_time = self._reading = now, self._runtime.get_host_busy_time()
+            self._busy_share = (busy_time - previous_busy_time) / (now - previous_time)
+        return self._busy_share
 
 
 async def measure_usage(runtime: Runtime, period: Awaitable[T]) -> tuple[T, CpuUsage]:

@@ -4,16 +4,15 @@ import asyncio
 import enum
 import queue
 import threading
-import time
 from collections.abc import Callable
 from functools import partial
-from typing import Any, Protocol, TypeVar
+from typing import Protocol, TypeVar
+
+from topicring.runtime.jobs import run_job
 
 T = TypeVar("T")
 
 _JobQueue = queue.SimpleQueue[Callable[[], None] | None]  # None ends its thread.
-
-_MEMORY_RETRY_DELAY = 0.05
 
 
 class Lane(enum.Enum):
@@ -44,7 +43,7 @@ class DiskThreads:
 
     def submit(self, name: str, lane: Lane, operation: Callable[[], T]) -> asyncio.Future[T]:
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
-        job = partial(_run_job, operation, future)
+        job = partial(run_job, operation, future)
         if lane is Lane.BACKGROUND:
             job = partial(self._background_jobs.put, job)
         elif lane is Lane.EXCLUSIVE:
@@ -66,27 +65,3 @@ def _run_jobs(jobs: _JobQueue) -> None:
     while job := jobs.get():
         job()
         del job  # It may hold a whole log, and the next job may be far off.
-
-
-def _run_job(operation: Callable[[], T], future: asyncio.Future[T]) -> None:
-    result: T | None = None
-    failure: Exception | None = None
-    try:
-        result = operation()
-    except Exception as error:
-        failure = error
-    while not future.get_loop().is_closed():
-        try:
-            future.get_loop().call_soon_threadsafe(resolve_future, future, result, failure)
-            return
-        except MemoryError:  # It would end this thread, and every later job would hang.
-            time.sleep(_MEMORY_RETRY_DELAY)
-
-
-def resolve_future(future: asyncio.Future[Any], result: object, failure: Exception | None) -> None:
-    if future.done():
-        return
-    if failure is None:
-        future.set_result(result)
-    else:
-        future.set_exception(failure)

@@ -276,6 +276,12 @@ class Endpoint:
             return False
         return remote.health.is_suspected(self._get_time())
 
+    def is_receiving(self, name: str) -> bool:
+        """Return whether a large frame is arriving from the peer `name`, or from any relay."""
+        if (link := self.get_link(name)) is not None:
+            return link.is_receiving()
+        return any(link.is_receiving() for link in self._pool.get_links() if not link.is_bulk)
+
     def report_late_call(self, name: str) -> None:
         """Record that a call to the peer `name` has been hedged."""
         if (link := self.get_link(name)) is not None:

@@ -86,6 +86,7 @@ class Link:
         "_last_call_id",
         "_late_since",
         "_missing_requests",
+        "_partial_frame",
         "_overload",
         "_owner",
         "_ping_sent_at",
@@ -138,6 +139,7 @@ class Link:
         self._unanswered_count = 0  # Frames that expect traffic, since the last received frame.
         self._unanswered_since = 0.0
         self._late_since = -math.inf  # The value of `_unanswered_since` at the last `mark_late`.
+        self._partial_frame = 0, 0.0  # The bytes that `is_receiving` found missing, and since when.
         self._ping_sequence = 0
         self._ping_sent_at: float | None = None  # Of the last ping, while it is unanswered.
         self._probe_timer: asyncio.TimerHandle | None = None
@@ -155,6 +157,13 @@ class Link:
     def is_overdue(self) -> bool:
         """Return whether it has been late for so long that any other path is better."""
         return self.is_late() and self._get_time() > self._late_since + OVERDUE_AFTER
+
+    def is_receiving(self) -> bool:
+        """Return whether a frame has arrived in part, and is not known to have stalled."""
+        missing_bytes, now = self._connection.get_missing_bytes(), self._get_time()
+        if missing_bytes != self._partial_frame[0]:
+            self._partial_frame = missing_bytes, now
+        return missing_bytes > 0 and now < self._partial_frame[1] + OVERDUE_AFTER
 
     def get_queued_bytes(self) -> int:
         return self._connection.get_queued_bytes()

@@ -18,13 +18,14 @@ import xxhash
 
 from tests.support.simulation.file_system import File, SimulatedCrash, SimulatedFileSystem
 from topicring.protocol.compression import decompress_command
+from topicring.runtime.jobs import resolve_future
 from topicring.storage.data_directory import DataDirectory
 from topicring.storage.errors import CorruptDataError
 from topicring.storage.file_store import DiskFile, DiskFileStore
 from topicring.storage.log_file import LogFile
 from topicring.storage.records import FORMAT_VERSION, encode_record
 from topicring.storage.replica_store import LOG_NAME, ReplicaStore
-from topicring.storage.threads import Lane, resolve_future
+from topicring.storage.threads import Lane
 from topicring.storage.values import RESERVE_NAME, ValueStore
 
 _READ_OPERATIONS = ("load", "read_value", "read_entries", "close")

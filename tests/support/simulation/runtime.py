@@ -42,7 +42,10 @@ class SimulatedRuntime:
         await self._sleep_half_delay()
         return result
 
-    run_at_low_priority = run_disk_read = run_in_worker
+    run_at_low_priority = run_in_worker
+
+    def run_disk_read(self, function):
+        return asyncio.ensure_future(self.run_in_worker(function))
 
     async def _sleep_half_delay(self):
         await asyncio.sleep(self._worker_rng.expovariate(2.0) * self._mean_worker_delay)

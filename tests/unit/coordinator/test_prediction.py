@@ -7,6 +7,7 @@ import pytest
 
 from tests.support.fake_coordinator import REFUSED, SILENT, FakeExchange, run_in_virtual_time
 from tests.support.query_checks import check_query
+from tests.support.simulation.runtime import SimulatedRuntime
 from topicring.coordinator import prediction, search
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.model.read_policy import ReadPolicy
@@ -83,17 +84,23 @@ async def test_partial_answer_is_exact_for_the_other_keys(monkeypatch, predicted
 
 
 @pytest.mark.parametrize(
-    ("mode", "round_trip", "service_time", "is_predicted"),
+    ("mode", "round_trip", "service_time", "busy_share", "is_predicted"),
     [
-        ("auto", 0.02, 0.001, True),
-        ("auto", 0.0005, 0.001, False),
-        ("auto", 0.02, 0.05, True),
-        ("always", 0.0005, 0.001, True),
-        ("never", 0.02, 0.001, False),
+        ("auto", 0.02, 0.001, 0.4, True),
+        ("auto", 0.0005, 0.001, 0.4, False),
+        ("auto", 0.02, 0.05, 0.4, True),
+        ("auto", 0.02, 0.001, 0.8, False),
+        ("always", 0.0005, 0.001, 0.8, True),
+        ("never", 0.02, 0.001, 0.4, False),
     ],
 )
 @run_in_virtual_time
-async def test_mode_decides_the_round_count(mode, round_trip, service_time, is_predicted):
+async def test_mode_decides_the_round_count(
+    monkeypatch, mode, round_trip, service_time, busy_share, is_predicted
+):
+    monkeypatch.setattr(
+        SimulatedRuntime, "get_host_busy_time", lambda self: busy_share * self.get_time()
+    )
     exchange = FakeExchange()
     exchange.read_policy = ReadPolicy(mode)
     exchange.join_group(0)

@@ -17,6 +17,7 @@ from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.protocol.replica_messages import LeaseClaim, Redirect, ScanReply, SearchReply
 from topicring.runtime.environment import Runtime
 from topicring.storage.errors import CorruptDataError, DiskFailedError
+from topicring.transport.calls import fail_future, resolve_future
 
 # A refusal must precede the call's expiry, which would count against this peer and its range.
 TIMEOUT_SHARE = 0.75
@@ -32,6 +33,11 @@ class ColdReply(Generic[Reply]):
     load: Callable[[], Reply]  # It blocks.
     lease: LeaseClaim | None = None
 
+    def load_leased(self) -> Reply:
+        reply = self.load()
+        reply.lease = self.lease
+        return reply
+
 
 def complete_reply(
     runtime: Runtime,
@@ -41,33 +47,44 @@ def complete_reply(
     """Return the result of `read_fresh`, with an awaitable of the reply for a `ColdReply`."""
     if isinstance(result, (SearchReply, ScanReply, Redirect)):
         return result
-    return _load_reply(runtime, result, timeout)
+    if isinstance(result, ColdReply):
+        return load_from_disk(runtime, result.load_leased, timeout)
+    return _complete_later(runtime, result, timeout)
 
 
-async def _load_reply(
-    runtime: Runtime,
-    result: ColdReply[Reply] | Awaitable[Reply | Redirect | ColdReply[Reply]],
-    timeout: float,
+async def _complete_later(
+    runtime: Runtime, result: Awaitable[Reply | Redirect | ColdReply[Reply]], timeout: float
 ) -> Reply | Redirect:
-    cold = result if isinstance(result, ColdReply) else await result
+    cold = await result
     if not isinstance(cold, ColdReply):
         return cold
-    reply = await load_from_disk(runtime, cold.load, timeout)
-    reply.lease = cold.lease
-    return reply
+    return await load_from_disk(runtime, cold.load_leased, timeout)
 
 
-async def load_from_disk(
+def load_from_disk(
     runtime: Runtime, load: Callable[[], T], timeout: float | None = None
-) -> T:
-    """Return the result of the blocking `load`. On an error, the caller asks another member."""
-    try:
-        async with asyncio.timeout(timeout):
-            return await runtime.run_disk_read(load)
-    except (CorruptDataError, DiskFailedError) as error:
-        raise convert_disk_error(error) from error
-    except TimeoutError:
-        raise OverloadedError(f"the disk did not return the payloads in {timeout:.3g} s") from None
+) -> asyncio.Future[T]:
+    """Start the blocking `load`. On an error, the caller asks another member.
+
+    A task with a timeout would cost more than the read: see journal/cold-payloads.md.
+    """
+    loop, read = asyncio.get_running_loop(), runtime.run_disk_read(load)
+    result: asyncio.Future[T] = loop.create_future()
+    timer = None if timeout is None else loop.call_later(timeout, read.cancel)
+
+    def finish_read(_: object) -> None:
+        if timer is not None:
+            timer.cancel()
+        if read.cancelled():
+            fail_future(result, OverloadedError("the disk did not return the payloads in time"))
+        elif isinstance(error := read.exception(), CorruptDataError | DiskFailedError):
+            fail_future(result, convert_disk_error(error))
+        else:
+            resolve_future(result, error or read.result())
+
+    read.add_done_callback(finish_read)
+    result.add_done_callback(lambda _: read.cancel())
+    return result
 
 
 def convert_disk_error(error: Exception) -> UnavailableError:

@@ -4,6 +4,7 @@ import math
 
 from topicring.protocol.commands import Write
 from topicring.runtime.environment import Runtime
+from topicring.runtime.lag import HostLoadMeter
 from topicring.runtime.overload import SAMPLE_INTERVAL, OverloadMonitor
 
 # A limited range accepts this share of its rows each second, and at least this many rows. A split
@@ -62,20 +63,15 @@ class BatchingPolicy:
     def __init__(self, runtime: Runtime, overload: OverloadMonitor) -> None:
         self._runtime = runtime
         self._overload = overload
-        self._host_reading = -math.inf, 0.0  # A time, and the host's busy time until then.
-        self._busy_share = 0.0
+        self._host_load = HostLoadMeter(runtime, HOST_LOAD_PERIOD)
         self._period, self._period_expiry = SMALL_BATCHING_PERIOD, -math.inf
 
     def get_small_period(self) -> float:
         """Return the longest hold of a small write at present."""
         if (now := self._runtime.get_time()) >= self._period_expiry:
-            previous_time, previous_busy_time = self._host_reading
-            if now >= previous_time + HOST_LOAD_PERIOD:
-                _, busy_time = self._host_reading = now, self._runtime.get_host_busy_time()
-                self._busy_share = (busy_time - previous_busy_time) / (now - previous_time)
             if (lag := self._overload.sustained_lag) > SHORTAGE_LAGS[0]:
                 self._overload.request_sample()  # Otherwise the long period could outlast the lag.
-            self._period = compute_small_batching_period(lag, self._busy_share)
+            self._period = compute_small_batching_period(lag, self._host_load.get_busy_share(now))
             self._period_expiry = now + SAMPLE_INTERVAL
         return self._period
 
