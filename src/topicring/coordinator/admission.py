@@ -63,6 +63,8 @@ FAST_READ_DURATION = 0.12
 MAX_BACKLOG_DURATION = 0.4
 OFFERED_COST_HALF_LIFE = 4.0
 FAIR_SHARE_LIFETIME = 0.1
+# For this long after a refusal, the client's further small reads are refused unread.
+REFUSAL_LIFETIME = 0.005
 # A query takes several loop iterations. For this long after one, a large request pauses between
 # its slices, so that those iterations do not each wait for a slice.
 QUERY_PRIORITY_DURATION = 0.25
@@ -94,6 +96,7 @@ class Admission:
         is_isolated: Callable[[], bool] = lambda: False,
     ) -> None:
         self.monitor = monitor
+        self.refusal_expiry = -math.inf  # The latest of any flow.
         self._is_isolated = is_isolated
         self._runtime = runtime
         self._queues = [
@@ -128,10 +131,10 @@ class Admission:
         if queue.cost:
             self._check_limits(request_class, flow, cost, now)
         if is_read and self._small_read_start_times:
-            self._check_backlog(self._small_read_start_times, now)
+            self._check_backlog(self._small_read_start_times, flow, now)
         # A large read can be slow by itself, so its age is no reason to refuse a small one.
         if request_class is _LARGE_READ and self._large_read_start_times:
-            self._check_backlog(self._large_read_start_times, now)
+            self._check_backlog(self._large_read_start_times, flow, now)
         if self.monitor.shed_level and self._may_shed_request(request_class, now):
             self._check_shed_level(flow, now)
         ticket = queue.add_request(flow, cost, now)
@@ -140,6 +143,18 @@ class Admission:
         elif is_read:
             self._large_read_start_times[ticket] = now
         return ticket
+
+    def repeat_refusal(self, client: str, now: float) -> str | None:
+        """Return why a small read is refused like the client's last one; None if it may not be."""
+        flow = self._queues[_SMALL_READ].flows.get(client)
+        if flow is None or now >= flow.refusal_expiry:
+            return None
+        if flow.credit is not None:
+            if flow.credit + flow.admitted_share >= 1:
+                return None
+            flow.credit += flow.admitted_share
+        flow.offered_cost += BASE_COST
+        return flow.refusal
 
     async def yield_to_queries(self) -> None:
         """Call between two slices of a large request."""
@@ -180,17 +195,21 @@ class Admission:
             limit = max_wait * queue.estimate_drain_rate(now)
             if flow.queued_cost > max(CLIENT_SHARE_FACTOR * (limit - queue.queued_cost), 0):
                 queue.overloaded_until = now + OVERLOAD_MEMORY
-                self._shed_request("this client's share of the queue for such requests is full")
+                reason = "this client's share of the queue for such requests is full"
+                # What has queued since the overload began would only be answered late.
+                queue.evict_oldest(flow, now - max(MAX_BURST_DURATION, 2 * max_wait), reason)
+                self._shed_request(flow, reason, now)
         if flow.cost > CLIENT_SHARE_FACTOR * (MAX_COST - queue.cost - cost):
-            self._shed_request("this client has its share of such requests in flight")
+            self._shed_request(flow, "this client has its share of such requests in flight", now)
 
-    def _check_backlog(self, start_times: dict[Ticket, float], now: float) -> None:
+    def _check_backlog(self, start_times: dict[Ticket, float], flow: Flow, now: float) -> None:
         age = now - next(iter(start_times.values()))
         if age > SLOW_READ_DURATION:
             self._shedding_until = now + SHEDDING_WINDOW
             self.monitor.request_sample()
             if age > MAX_BACKLOG_DURATION and self.monitor.is_lag_severe():
-                self._shed_request("this peer has a backlog of reads, and its event loop lags")
+                reason = "this peer has a backlog of reads, and its event loop lags"
+                self._shed_request(flow, reason, now)
 
     def _may_shed_request(self, request_class: RequestClass, now: float) -> bool:
         if request_class is _SMALL_READ and self._was_read_fast:
@@ -207,12 +226,19 @@ class Admission:
                 [flow.offered_cost for queue in self._queues for flow in queue.flows.values()],
                 1 - self.monitor.shed_level / LEVEL_COUNT,
             )
-        if self._runtime.rng.random() * flow.offered_cost > self._fair_share:
-            self._shed_request("this peer sheds load, because its event loop lags")
+        share = min(self._fair_share / flow.offered_cost, 1.0)
+        credit = self._runtime.rng.random() if flow.credit is None else flow.credit
+        flow.credit = (credit + share) % 1
+        if credit + share < 1:
+            reason = "this peer sheds load, because its event loop lags"
+            self._shed_request(flow, reason, now, share)
 
-    def _shed_request(self, reason: str) -> None:
+    def _shed_request(self, flow: Flow, reason: str, now: float, share: float = 0.0) -> None:
+        """`share` is that of the flow's requests which are still admitted."""
         if self._is_isolated():  # The client needs another peer, and not a lower rate.
             raise UnavailableError("this peer reaches no range; its network may be cut off")
+        flow.refusal, flow.admitted_share = reason, share
+        flow.refusal_expiry = self.refusal_expiry = now + REFUSAL_LIFETIME
         raise OverloadedError(reason)
 
     def _decay_flows(self, now: float) -> None:

@@ -55,11 +55,15 @@ class Flow:
     """The requests of one client in one class."""
 
     __slots__ = (
+        "admitted_share",
         "client_id",
         "cost",
+        "credit",
         "finish_tag",
         "offered_cost",
         "queued_cost",
+        "refusal",
+        "refusal_expiry",
         "wide_search_slots",
     )
 
@@ -69,6 +73,11 @@ class Flow:
         self.queued_cost = 0
         self.offered_cost = 0  # Of recent requests, refused ones included.
         self.finish_tag = 0
+        # While it is shed, each request adds `admitted_share`, and is admitted at a credit of 1.
+        self.credit: float | None = None
+        self.admitted_share = 1.0
+        self.refusal = ""  # The reason of the last one, which holds until `refusal_expiry`.
+        self.refusal_expiry = -math.inf
         self.wide_search_slots = WideSearchSlots()
 
 
@@ -78,6 +87,7 @@ class Ticket(msgspec.Struct, eq=False):
     queue: "FairQueue"
     flow: Flow
     cost: int
+    arrival_time: float
     is_queued: bool = False
     waiter: asyncio.Future[None] | None = None
 
@@ -112,7 +122,7 @@ class FairQueue:
         self._timer: asyncio.TimerHandle | None = None
 
     def add_request(self, flow: Flow, cost: int, now: float) -> Ticket:
-        ticket = Ticket(self, flow, cost)
+        ticket = Ticket(self, flow, cost, now)
         self.cost += cost
         flow.cost += cost
         if not self.queued_cost and self._window_cost < WINDOW_COST:
@@ -135,6 +145,17 @@ class FairQueue:
         """Return the cost that has lately left the queue to run, per second."""
         decay = math.exp((self._drain_time - now) / DRAIN_RATE_TIME_CONSTANT)
         return self._drained_cost * decay / DRAIN_RATE_TIME_CONSTANT
+
+    def evict_oldest(self, flow: Flow, min_arrival_time: float, reason: str) -> None:
+        """Refuse the next request in turn, if it is of `flow` and has waited for too long."""
+        while self._heap and not self._heap[0][2].is_queued:
+            heapq.heappop(self._heap)
+        ticket = self._heap[0][2] if self._heap else None
+        if ticket and ticket.flow is flow and ticket.arrival_time < min_arrival_time:
+            waiter = ticket.waiter
+            if waiter is not None and not waiter.done():
+                self._dequeue_ticket(ticket)
+                waiter.set_exception(OverloadedError(reason))
 
     def release_ticket(self, ticket: Ticket) -> None:
         self.cost -= ticket.cost

@@ -12,6 +12,7 @@ from topicring.coordinator.admission import (
     MAX_BURST_DURATION,
     MAX_COST,
     OFFERED_COST_HALF_LIFE,
+    REFUSAL_LIFETIME,
     SHEDDING_WINDOW,
     SLOW_READ_DURATION,
     Admission,
@@ -154,6 +155,31 @@ async def test_shed_level_refuses_its_share_from_the_flows_that_offer_most():
     assert shares == pytest.approx([1, 0.2, 1, 0.2], abs=0.05)
     await asyncio.sleep(1.1 * SHEDDING_WINDOW)
     assert measure_admitted_shares(admission, *flows) == [1] * 4
+
+
+@run_in_virtual_time
+async def test_repeated_refusals_keep_the_admitted_share_and_expire():
+    admission, admitted_count, repeated_count = create_admission(shed_level=224), 0, 0
+    with hold_request(admission, client="other"):
+        await asyncio.sleep(2 * SLOW_READ_DURATION)
+        for _ in range(4000):
+            await asyncio.sleep(0.0005)
+            if admission.repeat_refusal("client", admission._runtime.get_time()):
+                repeated_count += 1
+                continue
+            with contextlib.suppress(OverloadedError), hold_request(admission):
+                admitted_count += 1
+    assert admitted_count == pytest.approx(4000 / 8, rel=0.2)
+    assert repeated_count > 2500
+    assert admission.repeat_refusal("other", admission._runtime.get_time()) is None
+    await asyncio.sleep(2 * REFUSAL_LIFETIME)
+    assert admission.repeat_refusal("client", admission._runtime.get_time()) is None
+
+
+@run_in_virtual_time
+async def test_requests_from_the_onset_of_an_overload_are_not_answered_late():
+    [latencies] = await run_clients(create_admission(), [(QUERY, "a", 10_000)], duration=1)
+    assert max(latencies) < MAX_BURST_DURATION + 0.05
 
 
 @run_in_virtual_time

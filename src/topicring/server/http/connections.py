@@ -400,6 +400,7 @@ class ConnectionManager:
         self._handle_request = handle_request
         self._refusals: list[tuple[float, int, Connection, Request, Response]] = []  # A heap.
         self._refusal_numbers = itertools.count()
+        self._refusal_count = 0  # Sent at once in this iteration.
         self._refusal_credit = 0  # For the next iteration, beyond its limit.
         self._deferred_connections: deque[Connection] = deque()
         self._connection_removed = Signal()
@@ -434,8 +435,12 @@ class ConnectionManager:
     def schedule_refusal(
         self, connection: Connection, request: Request, response: Response, timeout: float
     ) -> None:
-        if not self._refusals:
+        if not (self._refusal_count or self._refusals):
             self.loop.call_soon(self._send_refusals)
+        if self._refusal_count < MAX_REFUSALS_PER_ITERATION and not self._refusals:
+            self._refusal_count += 1
+            connection.send_response(request, response)
+            return
         due_time = self.loop.time() + min(MAX_REFUSAL_DELAY, timeout / 2)
         refusal = due_time, next(self._refusal_numbers), connection, request, response
         heapq.heappush(self._refusals, refusal)
@@ -460,7 +465,8 @@ class ConnectionManager:
 
     def _send_refusals(self) -> None:
         refusals, now = self._refusals, self.loop.time()
-        count, self._refusal_credit = -self._refusal_credit, 0
+        count = self._refusal_count - self._refusal_credit
+        self._refusal_count = self._refusal_credit = 0
         while refusals and (count < MAX_REFUSALS_PER_ITERATION or refusals[0][0] < now):
             Connection.send_response(*heapq.heappop(refusals)[2:])
             count += 1

@@ -155,8 +155,17 @@ class HttpServer:
         self._start_call(call, body, call.start_time)
 
     def _repeat_call(self, first_call: RoutedRequest, body: bytes) -> None:
+        """A peer at five times its capacity spends most of its time on this refusal."""
+        admission, now = self._admission, self._runtime.get_time()
+        may_refuse = now < admission.refusal_expiry and self._cors is None
+        if may_refuse and (reason := admission.repeat_refusal(first_call.client, now)):
+            response, name = self._report_error(OverloadedError(reason)), first_call.operation.name
+            self._metrics.record_request(name, 429, 0.0, len(body), len(response.body))
+            connection, request = first_call.connection, first_call.request
+            self._connections.schedule_refusal(connection, request, response, first_call.timeout)
+            return
         call = first_call.__copy__()  # type: ignore[attr-defined]
-        call.start_time = now = self._runtime.get_time()
+        call.start_time = now
         self._start_call(call, body, now)
 
     def _start_call(self, call: RoutedRequest, body: Body, now: float) -> None:
