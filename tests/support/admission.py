@@ -14,7 +14,7 @@ async def report_level(exchange, names, level):
     await run_reads(exchange.coordinator.admission)
     monitor = exchange.coordinator.admission.monitor
     for name in names:
-        monitor.record_report(name, level, asyncio.get_running_loop().time())
+        monitor.record_report(name, name, level, asyncio.get_running_loop().time())
 
 
 QUERY, LARGE_QUERY = estimate_read(20), estimate_read(1000)

@@ -231,12 +231,16 @@ class Fanout(Generic[Request, Reply]):
             batch = self._plan.select_batch(needed, True)
         context, round_number = self._context, self.round_count + 1
         stall_time, retry_time = now + self._stall_delay, now + self._hedge_delay.seconds
-        has_reports, failed_groups = context.overload.reports, context.breakers.entries
-        if has_reports and self.on_refusal is None:
+        reports, failed_groups = context.overload.reports, context.breakers.entries
+        if reports and self.on_refusal is None:
             self._ensure_failover().admit_batch(batch, now)
         for interval in batch:
-            partner = None if has_reports else context.replicas.find_partner(interval)
-            if partner is None or (failed_groups and partner.record.group_id in failed_groups):
+            partner = context.replicas.find_partner(interval)
+            if (
+                partner is None
+                or (failed_groups and partner.record.group_id in failed_groups)
+                or (reports and partner.peer.name in reports)
+            ):
                 subrequest = Subrequest(interval, round_number, now, stall_time)
                 self._subrequests[interval] = subrequest
                 self._start_attempt(subrequest, now, is_first=True)

@@ -1,7 +1,7 @@
 """The choice of a member for a read.
 
-A coordinator calls one peer too rarely to learn whether it is slow, so it keeps no scores. It uses
-the impairment that the group publishes, and the present state of its own links.
+A coordinator calls one peer too rarely to time it. It uses the impairment that the group publishes,
+the lag that the peers of each host report, and the present state of its own links.
 """
 
 import math
@@ -15,6 +15,7 @@ from topicring.gossip.range_map import RangeMap, Route
 from topicring.model.ring import Member, PeerInfo, RangeRecord
 from topicring.routing.pairing import PARTNER_COUNT
 from topicring.routing.topology import Paths, Topology
+from topicring.runtime.overload import get_load_key
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.link import Link
 
@@ -26,6 +27,7 @@ class Partner(msgspec.Struct, gc=False):
     peer: PeerInfo
     names: tuple[str]  # Of `peer` alone.
     record: RangeRecord
+    load_key: str
     added_load: int  # In calls. Writes alone make a leader the busiest member.
 
 
@@ -39,6 +41,7 @@ class _RangePartners(msgspec.Struct, gc=False):
 class ReplicaSelector:
     def __init__(self, endpoint: Endpoint, topology: Topology, range_map: RangeMap) -> None:
         self._endpoint = endpoint
+        self._overload = endpoint.overload
         self._topology = topology
         self._range_map = range_map
         self._region = endpoint.local.region
@@ -57,7 +60,10 @@ class ReplicaSelector:
             if link.is_withdrawn:
                 self._cached_partners.pop(interval, None)
             elif link.health.suspected_until is None:
-                if not (load := link.pending_count + partner.added_load):
+                load: float = link.pending_count + partner.added_load
+                if partner.load_key in self._overload.lag_expiries:
+                    load += self._overload.estimate_lag_level(partner.load_key)
+                if not load:
                     return partner
                 if load < least_load and not link.is_overdue():
                     best_partner, least_load = partner, load
@@ -82,8 +88,9 @@ class ReplicaSelector:
             if (link := endpoint.get_link(peer.name)) is None:
                 has_all_links = False
                 continue
+            load_key = get_load_key(peer, endpoint.local)
             is_leader = member.id == record.leader_id and peer.name != endpoint.local.name
-            partners.append(Partner(link, peer, (peer.name,), record, is_leader))
+            partners.append(Partner(link, peer, (peer.name,), record, load_key, is_leader))
         if has_all_links and partners:
             if len(self._cached_partners) > 2 * len(range_map.routes):  # Most are of old layouts.
                 self._cached_partners.clear()
@@ -95,14 +102,15 @@ class ReplicaSelector:
         """Return the best member of `record`; None only if all are excluded."""
         endpoint, paths = self._endpoint, self._topology.get_paths(record)
 
-        def rank_member(member: Member) -> tuple[bool, bool, bool, bool, int]:
+        def rank_member(member: Member) -> tuple[bool, bool, bool, bool, float]:
             peer, link = member.peer, endpoint.get_link(member.peer.name)
+            lag_level = self._overload.estimate_lag_level(get_load_key(peer, endpoint.local))
             return (
                 endpoint.is_suspected(peer) or (link is not None and link.is_overdue()),
                 not record.load.is_healthy(member.id),
                 peer.region != self._region,
                 not endpoint.is_connected(peer),
-                endpoint.get_pending_count(peer),
+                endpoint.get_pending_count(peer) + lag_level,
             )
 
         members = [m for m in paths.linked + paths.relayed if m.peer.name not in excluded_names]

@@ -2,13 +2,15 @@
 
 A peer derives its level from the lag of its own event loop, and reports it in every reply. Lag
 rises when the process is saturated and when it waits for a core, but not with network latency or
-with the failure of another peer. See docs/overload.md.
+with the failure of another peer. A peer that lags without shedding reports a *lag level* instead,
+by which coordinators steer their calls to other hosts. See docs/overload.md.
 """
 
 import asyncio
 import math
 
 from topicring.model.errors import OverloadedError
+from topicring.model.ring import PeerInfo
 from topicring.runtime.environment import Runtime
 
 # Levels fit the byte that a reply's header has for them. No peer reaches this one.
@@ -36,6 +38,17 @@ MAX_READ_LAG = 0.25
 REPORTED_SHARE_FACTOR = 8
 # A saturated peer may not reply for seconds, so its report decays instead of expiring at once.
 REPORT_DOUBLING_TIME = 1.0
+# Reported levels up to MAX_LAG_LEVEL are lag levels: 1 at this lag, and 1 more for each doubling.
+# Release 0.5 takes them for shed levels, of at most 2%.
+MIN_REPORTED_LAG = 0.003
+MAX_LAG_LEVEL = 5
+# A coordinator hears from one host only every few seconds, so it forgets one level in this time.
+LAG_LEVEL_LIFETIME = 15.0
+
+
+def get_load_key(peer: PeerInfo, local: PeerInfo) -> str:
+    """Return the name under which `local` remembers the lag of `peer`: that of a remote host."""
+    return peer.name if peer.host == local.host else peer.host
 
 
 class OverloadMonitor:
@@ -44,6 +57,9 @@ class OverloadMonitor:
         self.reported_level = 0  # For the reads that other peers send to it.
         # The nonzero levels of other peers by name, each with its time of receipt.
         self.reports: dict[str, tuple[int, float]] = {}
+        # By `get_load_key`, the time at which the last lag level is forgotten.
+        self.lag_expiries: dict[str, float] = {}
+        self._prune_time = -math.inf
         self._runtime = runtime
         self._request_count = 0  # Since the timer was last armed.
         self._due_time: float | None = None  # Of the sampling timer, if it is armed.
@@ -98,11 +114,23 @@ class OverloadMonitor:
             if lag > MAX_READ_LAG:
                 raise OverloadedError(f"the event loop lags by {1000 * lag:.0f} ms")
 
-    def record_report(self, name: str, shed_level: int, now: float) -> None:
-        if shed_level:
-            self.reports[name] = shed_level, now
-        else:
+    def record_report(self, name: str, load_key: str, level: int, now: float) -> None:
+        if level > MAX_LAG_LEVEL:
+            self.reports[name] = level, now
+        elif self.reports:
             self.reports.pop(name, None)
+        if level:
+            self.lag_expiries[load_key] = now + min(level, MAX_LAG_LEVEL) * LAG_LEVEL_LIFETIME
+        else:
+            self.lag_expiries.pop(load_key, None)
+        if now > self._prune_time:
+            self._prune_time = now + LAG_LEVEL_LIFETIME
+            self.lag_expiries = {key: time for key, time in self.lag_expiries.items() if time > now}
+
+    def estimate_lag_level(self, load_key: str) -> float:
+        if (expiry := self.lag_expiries.get(load_key)) is None:
+            return 0.0
+        return max(expiry - self._runtime.get_time(), 0.0) / LAG_LEVEL_LIFETIME
 
     def record_late_call(self, name: str, now: float) -> None:
         """A shedding peer that stops replying gets no more reads until its next report."""
@@ -151,7 +179,8 @@ class OverloadMonitor:
         if self._late_duration > ONSET_DURATION:
             share = compute_admitted_share(self._persistent_lag, self.recent_lag)
         self.shed_level = compute_level(share)
-        self.reported_level = compute_level(REPORTED_SHARE_FACTOR * share)
+        lag_level = int(self._persistent_lag / MIN_REPORTED_LAG).bit_length()
+        self.reported_level = max(compute_level(REPORTED_SHARE_FACTOR * share), lag_level)
 
 
 def compute_level(admitted_share: float) -> int:

@@ -43,6 +43,7 @@ def run_experiment(name, seed=0, log_stream=None, **options):
 @click.option("--groups", "group_count", type=click.IntRange(1), help="Of 5 peers in each region.")
 @click.option("--hosts", "hosts_per_region", type=click.IntRange(5), help="In each region.")
 @click.option("--rows", "rows_per_range", type=click.IntRange(100), help="In each range.")
+@click.option("--max-slowdown", type=click.FloatRange(1), help="Of the slowest host's CPU.")
 @click.option("--link-weight", type=click.FloatRange(0), help="Multiplies a handshake's cost.")
 @click.option("--idle", type=_SECONDS, help="Virtual seconds before the load starts.")
 @click.option("--healthy", type=_SECONDS, help="Virtual seconds of load before the fault.")

@@ -170,8 +170,8 @@ async def _start_traffic(exchange, layout, durations):
     await restore_balanced_ring(exchange, replace(layout, link_weight=1.0))
     traffic, recorder = Traffic(exchange), Recorder(exchange, layout)
     await recorder.record_phase("idle", durations.idle)
-    for host in exchange.hosts:
-        host.processor.costs = layout.build_costs()
+    for index, host in enumerate(exchange.hosts):
+        host.processor.costs = layout.build_costs(host_index=index)
     traffic.start()
     await recorder.record_phase("healthy", durations.healthy)
     return traffic, recorder

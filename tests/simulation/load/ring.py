@@ -40,6 +40,7 @@ class Layout:
     group_count: int = 16
     hosts_per_region: int = 16
     rows_per_range: int = 4000
+    max_slowdown: float = 1.0  # Of a host's CPU. A quarter of the hosts are slower than 1.
     link_weight: float = 1.0  # The handshakes for which each simulated one is charged.
 
     @property
@@ -66,14 +67,16 @@ class Layout:
             seed=seed, peer_count=self.peer_count, dimensions=DIMENSIONS, group_size=self.group_size
         )
 
-    def build_costs(self, is_bulk_load=False):
+    def build_costs(self, is_bulk_load=False, host_index=0):
         costs = dataclasses.asdict(Costs())
         for name in _CONTENDED_COSTS:
             costs[name] *= _CONTENTION_FACTOR
         costs["handshake"] *= self.link_weight
         costs["copied_row"] *= self.row_weight
         costs["stored_row"] *= self.row_weight if is_bulk_load else 1
-        return Costs(**{name: self.cost_factor * cost for name, cost in costs.items()})
+        excess = max(4 * (host_index % self.hosts_per_region + 1) / self.hosts_per_region - 3, 0)
+        factor = self.cost_factor * (1 + excess * (self.max_slowdown - 1))
+        return Costs(**{name: factor * cost for name, cost in costs.items()})
 
 
 def create_hosts(exchange, layout, is_bulk_load=False):

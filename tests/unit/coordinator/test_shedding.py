@@ -15,7 +15,12 @@ from tests.support.fake_coordinator import (
 )
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import OverloadedError, UnavailableError
-from topicring.runtime.overload import LEVEL_COUNT, REPORT_DOUBLING_TIME, OverloadMonitor
+from topicring.runtime.overload import (
+    LAG_LEVEL_LIFETIME,
+    LEVEL_COUNT,
+    REPORT_DOUBLING_TIME,
+    OverloadMonitor,
+)
 
 QUERY_COUNT = 200
 
@@ -62,6 +67,24 @@ async def test_queries_move_to_a_member_with_capacity(shedding_count, is_cold):
     await report_level(exchange, names[:shedding_count], LEVEL_COUNT - 1)
     assert await measure_answered_share(exchange, 3) == 1
     assert sum(call.name in names[:shedding_count] for call in exchange.endpoint.calls) < 10
+
+
+@run_in_virtual_time
+async def test_calls_avoid_a_lagging_host_until_its_report_is_forgotten():
+    exchange = FakeExchange()
+    exchange.join_group(0)
+    monitor = exchange.coordinator.admission.monitor
+
+    async def find_called_name():
+        await exchange.query(exchange.get_vector(3), 1, 2.0)
+        return exchange.endpoint.calls[-1].name
+
+    name = await find_called_name()
+    monitor.record_report("neighbour", f"{name}-host", 3, asyncio.get_running_loop().time())
+    await asyncio.sleep(LAG_LEVEL_LIFETIME)
+    assert await find_called_name() != name
+    await asyncio.sleep(2.1 * LAG_LEVEL_LIFETIME)
+    assert await find_called_name() == name
 
 
 @run_in_virtual_time

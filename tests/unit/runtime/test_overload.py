@@ -10,6 +10,7 @@ from tests.support.transport import simulate
 from topicring.model.errors import OverloadedError
 from topicring.runtime.overload import (
     LEVEL_COUNT,
+    MAX_LAG_LEVEL,
     MAX_READ_LAG,
     REPORT_DOUBLING_TIME,
     SAMPLE_INTERVAL,
@@ -72,12 +73,21 @@ async def test_burst_of_requests_in_one_loop_iteration_sheds_nothing():
 
 @pytest.mark.parametrize(("lag", "is_reported"), [(0.03, False), (0.06, True)])
 @run_in_virtual_time
-async def test_only_severe_lag_is_reported_to_other_peers(lag, is_reported):
+async def test_only_severe_lag_is_reported_as_a_shed_level(lag, is_reported):
     runtime = LaggingRuntime()
     for _ in range(100):
         await runtime.add_sample(lag)
     assert runtime.monitor.shed_level > 0.75 * LEVEL_COUNT
-    assert bool(runtime.monitor.reported_level) == is_reported
+    assert (runtime.monitor.reported_level > MAX_LAG_LEVEL) == is_reported
+
+
+@pytest.mark.parametrize(("lag", "expected_level"), [(0.002, 0), (0.004, 1), (0.008, 2), (0.03, 4)])
+@run_in_virtual_time
+async def test_lower_lag_is_reported_as_a_lag_level(lag, expected_level):
+    runtime = LaggingRuntime()
+    for _ in range(100):
+        await runtime.add_sample(lag)
+    assert runtime.monitor.reported_level == expected_level
 
 
 @simulate
