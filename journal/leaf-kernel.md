@@ -130,3 +130,42 @@ at home), for one more byte a row; that was only estimated.
 
 The filtered search was a second compilation of the traversal, which tested payloads inside it. Payloads are now on disk, so the kernel never
 reads one. A filtered search pages through the nearest rows with the cursor that `after` already needed, and tests them in order.
+
+## On a processor where arithmetic dominates
+
+On a Xeon (Emerald Rapids), a neighbour search took 124 µs cold and 89 µs when repeated at once. So the misses, which had guided
+the design, were a third of it. Sampling instruction addresses gave the rest. These runs use 12 ranges of a fitted ring of 12.5M `embedding`
+rows, each in 6 copies so that caches stay cold. The two versions shared one core, and every answer was compared.
+
+| µs of a mean search; separate runs, which differ by 15% | Before | After |
+|---|--:|--:|
+| Reading edges; reading leaves | 16; 26 | 11; 20 |
+| Selecting leaves | 24 | 12 |
+| Scoring rows, and counting those that pass | 29 | 15 |
+| The frames of the blocks | 9 | 5 |
+| **Atomic reference counts** | 21 | 8 |
+
+| Change | Neighbour | Home |
+|---|--:|--:|
+| No call that takes the state inside a loop over blocks; on two cores | 0.83 | 0.88 |
+| All: also 16-bit gaps, a minimum for each leaf instead of stored scores, and a heap that calls out only on a tie | 0.79 to 0.83 | 0.79 to 0.82 |
+| The same, with warm caches | 0.71 to 0.76 | 0.73 to 0.77 |
+
+The first row was measured on separate cores, whose siblings were unequally busy, so the split between the two is uncertain.
+
+- numba counts references for every struct and array that a function receives, also if it is inlined, unless it can prove the pair redundant.
+  A call on a rare branch defeats that proof.
+- The high half of a product with a widened byte was computed in 32-bit lanes, with 512-bit instructions. A low product and a shift
+  stay in 16 bits. They round down by more, and 9% more rows get the exact check.
+
+**Moving the query gains little.** A neighbour's rows lie in its cell, and on the unit sphere. So a search around another centre, with
+another radius, finds the same rows. We expected the query's projection onto the cell to exclude most leaves. Counted with exact boxes, of 15,600 leaves:
+
+| Centre | Blocks | Leaves |
+|---|--:|--:|
+| The query | 107 | 875 |
+| Halfway to its projection; the projection | 88; 93 | 834; 1,075 |
+| 1.25 times the query | 107 | 727 |
+| The best of 20 centres for each box | 74 | 584 |
+
+The third would save about 2% of a query, and would make the kernel depend on unit lengths. It was not built.
