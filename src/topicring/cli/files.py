@@ -88,7 +88,7 @@ def _add_column_options(command: Callable[..., None]) -> Callable[..., None]:
 
 
 def add_input_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Add FILE and its options to `command`, which receives `reader` and `limits`."""
+    """Add FILE and its options to `command`, which receives `reader`."""
 
     @click.argument(
         "file", type=click.Path(exists=True, dir_okay=False, allow_dash=True, path_type=Path)
@@ -151,28 +151,42 @@ def add_input_options(command: Callable[..., None]) -> Callable[..., None]:
             is_partial_export=partial_export,
             ignores_export_record=ignore_export_record,
         )
-        claims = read_claims(click.get_current_context().params["token"])
-        publishers = PublisherResolver(claims.publisher, claims.is_administrator)
-        limits = WriteLimits(claims.quota, claims.write_rate)
+        publishers = read_publishers()
         if file == STANDARD_STREAM:
             check_standard_stream(0)
         with click.open_file(file, "rb") as stream, contextlib.ExitStack() as stack:
             exchange, vectors = client.get_exchange(), None
             if text_columns:
-                vectors = TextVectors(client, require_encoder(exchange.encoder))
+                vectors = TextVectors(require_encoder(exchange.encoder))
                 stack.callback(vectors.close)
             reader = DescriptorReader(
                 cast(BinaryIO, stream), exchange, options, publishers, vectors
             )
             if client.topic_space:  # Otherwise an export may declare it.
                 check_topic_space(exchange, client.topic_space)
-            try:
-                command(client=client, reader=reader, limits=limits, **arguments)
-            except InvalidFileError as error:
-                lines = [f"{file} is invalid; nothing was written:", *str(error).split("\n")]
-                raise click.ClickException("\n  ".join(map(escape_text, lines))) from None
+            with report_invalid_file(file):
+                command(client=client, reader=reader, **arguments)
 
     return run_command
+
+
+def read_publishers() -> PublisherResolver:
+    claims = read_claims(click.get_current_context().params["token"])
+    return PublisherResolver(claims.publisher, claims.is_administrator)
+
+
+def _read_write_limits() -> WriteLimits:
+    claims = read_claims(click.get_current_context().params["token"])
+    return WriteLimits(claims.quota, claims.write_rate)
+
+
+@contextlib.contextmanager
+def report_invalid_file(name: object) -> Iterator[None]:
+    try:
+        yield
+    except InvalidFileError as error:
+        lines = [f"{name} is invalid; nothing was written:", *str(error).split("\n")]
+        raise click.ClickException("\n  ".join(map(escape_text, lines))) from None
 
 
 @click.command("import")
@@ -187,7 +201,6 @@ def run_import(
     client: Client,
     as_json: bool,
     reader: DescriptorReader,
-    limits: WriteLimits,
     removable_fields: tuple[str, ...],
 ) -> None:
     """Register the rows of a CSV, TSV, JSON Lines or Parquet file.
@@ -203,6 +216,7 @@ def run_import(
       topicring import catalog.csv --metadata-column licence --number-column year
       topicring import catalog.csv --text-column title --text-column description
     """
+    limits = _read_write_limits()
     with show_progress() as on_progress:
         changed_id_count = import_file(client, reader, removable_fields, on_progress, limits)
     report = _Report(reader)
@@ -222,13 +236,14 @@ def run_import(
 def add_plan_options(run_plan: Callable[..., None]) -> Callable[..., None]:
     """Add the options and the process settings of a command that calls `execute_plan`.
 
-    The command gets a `SyncOptions` in place of `max_delete`, `removable_fields` and `limits`.
+    The command gets a `SyncOptions` in place of `max_delete` and `removable_fields`.
     """
 
     @functools.wraps(run_plan)
     def pass_options(
-        max_delete: int | None, removable_fields: tuple[str, ...], limits: WriteLimits, **rest: Any
+        max_delete: int | None, removable_fields: tuple[str, ...], **rest: Any
     ) -> None:
+        limits = _read_write_limits()
         run_plan(options=SyncOptions(max_delete, removable_fields, limits=limits), **rest)
 
     command = report_interruption(
@@ -285,6 +300,7 @@ def execute_plan(
     create_plan: Callable[[ProgressCallback], contextlib.AbstractContextManager[SyncPlan]],
     dry_run: bool,
     as_json: bool,
+    get_extra_fields: Callable[[], dict[str, Any]] = dict,
 ) -> int:
     """Apply the plan, or only check it, and print its summary. Return `unproven_count`."""
     with contextlib.ExitStack() as stack:
@@ -292,7 +308,9 @@ def execute_plan(
             plan = stack.enter_context(create_plan(on_progress))
             if not dry_run:
                 plan.apply_changes(client, on_progress)
-        _describe_plan(reader, plan, dry_run, as_json).print_entries(as_json)
+        report = _describe_plan(reader, plan, dry_run, as_json)
+        report.fields |= get_extra_fields()
+        report.print_entries(as_json)
         if dry_run:
             plan.check_limits()
         return plan.unproven_count
@@ -378,8 +396,7 @@ def _describe_plan(
         report.fields["publishers"] = changes = plan.count_publisher_changes()
         report.lines += [f"  {name}: {_format_counts(counts)}." for name, counts in changes.items()]
     if count := plan.uncovered_count:
-        reason = plan.coverage.defect or "they are outside its selection or its proof"
-        line = f"Descriptors kept although the export lacks them, because {reason}: {count:,}."
+        line = f"Descriptors kept although {plan.coverage.describe_kept_rows()}: {count:,}."
         report.add_entry("uncovered", count, line)
     if count := plan.kept_vector_count:
         line = f"Published vectors kept, because the file's differ only by rounding: {count:,}."

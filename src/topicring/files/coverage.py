@@ -24,6 +24,11 @@ class Coverage:
     def has_missing_ranges(self) -> bool:
         return any(record.missing_ranges for record in self.records)
 
+    def describe_kept_rows(self) -> str:
+        """Complete the phrase "Descriptors kept although"."""
+        reason = self.defect or "they are outside its selection or its proof"
+        return f"the export lacks them, because {reason}"
+
     def selects_row(self, row: Row) -> bool:
         publisher = self.exported_publisher or row.publisher
         return all(record.selects_rows(publisher, row.source) for record in self.records)

@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterator, Sequence
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from topicring.client.errors import PartialResultError
 from topicring.client.procedures import is_readable_data_durable
@@ -17,7 +18,15 @@ from topicring.files.limits import NO_LIMITS, WriteLimits
 from topicring.files.parallel import read_encoded_rows
 from topicring.files.published import BackgroundListing
 from topicring.files.reader import DescriptorReader
-from topicring.files.rows import NO_MATCH, Indices, Row, RowTable, unpack_vector
+from topicring.files.rows import (
+    NO_MATCH,
+    Indices,
+    Row,
+    RowTable,
+    convert_published_row,
+    unpack_vector,
+)
+from topicring.files.text_vectors import TextVectors
 from topicring.files.writing import RowWriter
 from topicring.model import api
 from topicring.model.errors import OverloadedError, UnavailableError
@@ -32,6 +41,8 @@ _MAX_LISTED_ROWS_PER_ROW = 20
 _QUERY_BATCH_ROWS = 200
 _QUERY_CONCURRENCY = 4
 _COUNT_TIMEOUT = 5.0
+# A file of at most this many texts looks up each source, and does not list its whole publisher.
+_MAX_LOOKUP_COUNT = 20
 
 
 def import_file(
@@ -47,10 +58,10 @@ def import_file(
     file. The input is thus parsed once, may be a pipe, and cannot change before the registration.
     """
     removals = FieldRemovals(removable_fields)
-    with RowTable() as rows:
+    with RowTable() as rows, RowTable() as text_rows:
         with contextlib.closing(_Comparison(client, reader, rows, removals, limits)) as comparison:
             for batch in read_encoded_rows(reader, on_progress):
-                rows.append_rows(batch)
+                (text_rows if reader.text_vectors else rows).append_rows(batch)
                 comparison.prefetch_descriptors()
             if reader.records.may_be_failed_export:
                 raise InvalidFileError(
@@ -58,6 +69,8 @@ def import_file(
                     "selected, pass --partial-export"
                 )
             reader.declare_topic_space(client)
+            if reader.text_vectors:
+                comparison.add_text_rows(text_rows, reader.text_vectors, on_progress)
             removals.ambiguous_na_fields = reader.ambiguous_na_fields
             removals.struct_fields = reader.records.struct_fields
             replaced, added = comparison.find_required_writes(
@@ -101,6 +114,21 @@ class _Comparison:
     def prefetch_descriptors(self) -> None:
         if len(self._rows) > _MAX_QUERY_COUNT and not self._removals.is_any_allowed:
             self._start_listing()
+
+    def add_text_rows(
+        self, text_rows: RowTable, vectors: TextVectors, on_progress: ProgressCallback
+    ) -> None:
+        """Append copies of `text_rows` with their vectors. The comparison shares the listing."""
+        indices = np.arange(len(text_rows))
+        if len(indices) > _MAX_LOOKUP_COUNT:
+            published = self._start_listing().wait_for_table(on_progress)
+            vectors.keep_vectors(published.read_rows(np.arange(len(published))))
+        else:
+            for row in text_rows.read_rows(indices):
+                listing = self._client.list_descriptors(publisher=row.publisher, source=row.source)
+                vectors.keep_vectors(map(convert_published_row, listing))
+        for batch in vectors.embed_rows(text_rows.read_rows(indices), len(indices), on_progress):
+            self._rows.append_rows(batch)
 
     def find_required_writes(
         self, indices: Indices, on_progress: ProgressCallback

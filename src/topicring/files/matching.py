@@ -169,12 +169,9 @@ class RowMatcher:
         parts = published[~published["is_in_file"]], *self._store_descriptors(descriptors)
         published = np.concatenate(parts)
         text_vectors.keep_vectors(self.file.read_rows(published["location"]))
-        copies = np.empty(len(rows), ROW_ENTRY)
-        for start in range(0, len(rows), _BATCH_ROW_COUNT):
-            on_progress("Embedding", start, len(rows))
-            span = slice(start, start + _BATCH_ROW_COUNT)
-            text_vectors.add_vectors(batch := list(self.file.read_rows(rows["location"][span])))
-            copies[span] = self.file.append_rows(encode_rows(batch))
+        text_rows = self.file.read_rows(rows["location"])
+        batches = text_vectors.embed_rows(text_rows, len(rows), on_progress)
+        copies = np.concatenate([np.empty(0, ROW_ENTRY), *map(self.file.append_rows, batches)])
         for location in copies["location"][rows["location"] == self.last_location].tolist():
             self.last_location = location
         return copies, published

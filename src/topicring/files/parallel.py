@@ -78,7 +78,6 @@ def read_encoded_rows(
             and worker_count > 1
             and isinstance(records, TextRecordReader)
             and records.can_take_blocks
-            and (reader.defers_embedding or not reader.text_vectors)
         ):
             yield from _read_blocks(reader, records, worker_count, on_progress)
             # The doubling bounds the cost of a file whose blocks keep coming back.

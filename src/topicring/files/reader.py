@@ -51,7 +51,7 @@ class DescriptorReader:
     """Reads `stream` once. The attributes describe the file after `read_batches` has ended.
 
     Without `publishers`, the rows have no publisher and can be read, but not registered.
-    With text columns, `read_batches` needs `text_vectors`.
+    With text columns, the rows lack their vectors, which the caller gets from `text_vectors`.
     """
 
     def __init__(
@@ -63,7 +63,6 @@ class DescriptorReader:
         text_vectors: TextVectors | None = None,
     ) -> None:
         self.text_vectors = text_vectors
-        self.defers_embedding = False  # If set, a row with a text lacks its vector.
         self._encoder_digest = compute_encoder_digest(exchange.encoder) if exchange.encoder else b""
         self.exchange_id = exchange.exchange_id
         self.row_count = 0
@@ -128,17 +127,13 @@ class DescriptorReader:
     def _validate_batches(
         self, batches: Iterable[list[_ParsedRow]], on_progress: ProgressCallback | None
     ) -> Iterator[list[Row]]:
-        phase = "Embedding" if self.text_vectors and not self.defers_embedding else "Validating"
         for batch in batches:
             rows = [item.row for item in batch]
             if not self._options.text_columns:
                 matrix = _stack_vectors([item.coordinates for item in batch], self._dimensions)
                 self._canonicalize_batch(batch, matrix)
-            elif self.text_vectors and not (self._errors or self.defers_embedding):
-                self.text_vectors.fetch_published_vectors(rows, on_progress or ignore_progress)
-                self.text_vectors.add_vectors(rows)
             if on_progress:
-                on_progress(phase, *self.records.get_progress())
+                on_progress("Validating", *self.records.get_progress())
             if not self._errors:
                 self.edited_row_number = self.edited_row_number or self._find_edited_row(rows)
                 yield rows

@@ -17,6 +17,7 @@ from topicring.files.metadata import is_same_json
 from topicring.files.spilling import Entries, ScratchFile
 from topicring.model import api
 from topicring.model.descriptor import compute_digests, encode_payload
+from topicring.model.encoder import TEXT_DIGEST_FIELD
 from topicring.model.vectors import Vectors
 
 Indices = NDArray[np.intp]
@@ -63,7 +64,8 @@ def unpack_vector(vector: bytes) -> Sequence[float]:
 def convert_published_row(item: api.Descriptor) -> Row:
     vector = struct.pack(f"{len(item.vector)}f", *item.vector)
     metadata, identity = msgspec.json.encode(item.metadata), bytes.fromhex(item.id)[CURVE_BYTES:]
-    return Row(0, item.id, item.publisher, item.source, vector, metadata, identity)
+    digest = str(item.metadata.get(TEXT_DIGEST_FIELD, ""))
+    return Row(0, item.id, item.publisher, item.source, vector, metadata, identity, "", digest)
 
 
 def compute_identities(rows: Sequence[Row], publishers: list[str]) -> list[bytes]:

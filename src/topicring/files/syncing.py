@@ -223,9 +223,10 @@ def plan_sync(
     reader: DescriptorReader,
     options: SyncOptions,
     on_progress: ProgressCallback = ignore_progress,
+    coverage: Coverage | None = None,
 ) -> Iterator[SyncPlan]:
     """Validate the whole file and compare it with the publisher's descriptors. Write nothing."""
-    publishers, reader.defers_embedding = reader.publishers, True
+    publishers = reader.publishers
     with contextlib.closing(RowMatcher(reader.text_vectors)) as matcher:
         for batch in read_encoded_rows(reader, on_progress):
             if publishers.is_restore:
@@ -235,7 +236,7 @@ def plan_sync(
                 )
             matcher.append_rows(batch)
         reader.declare_topic_space(client)
-        coverage = _build_coverage(reader)
+        coverage = coverage or _build_coverage(reader)
         plan = SyncPlan(matcher, publishers.token_publisher, coverage, reader, options)
         plan.compare_rows(client, on_progress)
         yield plan
