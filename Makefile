@@ -36,5 +36,5 @@ test: lint install
 
 # Needs uv.
 lock:
-	uv pip compile pyproject.toml --extra dev --extra text --universal --python-version 3.11 \
+	uv pip compile pyproject.toml --extra dev --extra harvest --universal --python-version 3.11 \
 		--no-header --no-annotate --quiet --output-file requirements.lock

@@ -182,6 +182,19 @@ def test_sync_on_another_machine_embeds_only_changed_texts(
     assert (report["embedded"], report["registered"], report["deleted"]) == (1, 1, 1)
 
 
+def test_import_of_texts_lists_the_publisher_once(run_command, tmp_path, monkeypatch):
+    def record_listing(self, **options):
+        listings.append(options)
+        return list_descriptors(self, **options)
+
+    list_descriptors, listings = Client.list_descriptors, []
+    catalog = write_catalog(tmp_path / "catalog.csv", ROWS[:40])
+    run_command("import", catalog, *TEXT_OPTIONS)
+    monkeypatch.setattr(Client, "list_descriptors", record_listing)
+    assert run_command("import", catalog, *TEXT_OPTIONS)["embedded"] == 0
+    assert len(listings) == 1
+
+
 def test_sync_downloads_only_the_descriptors_of_changed_sources(
     client, run_command, tmp_path, use_other_machine, monkeypatch
 ):

@@ -1,0 +1,1 @@
+"""`harvest`: the datasets of a DCAT, CKAN or schema.org catalog, as rows for `sync`."""

@@ -1,0 +1,170 @@
+"""Recognizes the format of a catalog document by its content, and reads its records."""
+
+import codecs
+import gzip
+import io
+import json
+import re
+import reprlib
+import zlib
+from typing import IO, Any
+from xml.parsers import expat
+
+from topicring.files.formats import InvalidFileError
+from topicring.files.signatures import GZIP_SIGNATURE
+from topicring.harvest.datasets import Page, RecordBuilder
+from topicring.harvest.json_catalogs import read_data_json, read_packages
+from topicring.model.errors import InvalidRequestError
+
+MAX_DOCUMENT_BYTES = 1 << 30
+
+_HEAD_BYTES = 4096
+_CHUNK_BYTES = 1 << 20
+_JSON_PATTERN = re.compile(r'\s*(\{|\[\s*([{"]|\]\s*\Z))')
+_HTML_PATTERN = re.compile(r"<(!doctype\s+html|html|head|body|script)[\s>]", re.IGNORECASE)
+_XML_PATTERN = re.compile(r"\s*<([?!]|[\w:.-]+\s)")  # An IRI in Turtle has no space.
+_XML_DECLARATION_PATTERN = re.compile(r"\A\ufeff?(<\?xml\s.*?\?>)?", re.DOTALL)
+_SCHEMA_CONTEXT_PATTERN = re.compile(
+    r"https?://(www\.)?schema\.org(/|/docs/jsonldcontext\.json(ld)?|/version/.*)?"
+)
+_DATA_JSON_CONTEXT_PATTERN = re.compile(
+    r"https?://(project-open-data\.cio\.gov|resources\.data\.gov)/.*\.jsonld"
+)
+# The part of schema.org's context that affects the properties which are read.
+_SCHEMA_CONTEXT = {
+    "@vocab": "http://schema.org/",
+    "id": "@id",
+    "type": "@type",
+    "schema": "http://schema.org/",
+    "dcat": "http://www.w3.org/ns/dcat#",
+    "dct": "http://purl.org/dc/terms/",
+    "dcterms": "http://purl.org/dc/terms/",
+    "foaf": "http://xmlns.com/foaf/0.1/",
+}
+
+
+def read_bounded(stream: IO[bytes] | gzip.GzipFile) -> bytes:
+    data = io.BytesIO()
+    while chunk := stream.read(_CHUNK_BYTES):
+        data.write(chunk)
+        if data.tell() > MAX_DOCUMENT_BYTES:
+            raise InvalidFileError(f"it exceeds {MAX_DOCUMENT_BYTES:,} bytes; serve it in pages")
+    return data.getvalue()
+
+
+def decompress_document(data: bytes) -> bytes:
+    if not data.startswith(GZIP_SIGNATURE):
+        return data
+    try:
+        return read_bounded(gzip.GzipFile(fileobj=io.BytesIO(data)))
+    except (EOFError, gzip.BadGzipFile, zlib.error) as error:
+        raise InvalidFileError(f"the gzip data is truncated or damaged: {error}") from None
+
+
+def parse_document(data: bytes, url: str | None, builder: RecordBuilder) -> Page:
+    """`url` is None for a file."""
+    head = data[:_HEAD_BYTES].decode(json.detect_encoding(data), "replace")
+    if _JSON_PATTERN.match(head):
+        return _parse_json(decode_json(data), url, builder)
+    if head.lstrip().startswith("<") and _HTML_PATTERN.search(head):
+        raise InvalidFileError("it is a web page, and not a catalog")
+    if _XML_PATTERN.match(head):
+        return _parse_rdf(_convert_xml(data), "rdf", url, builder)
+    return _parse_rdf(data.removeprefix(codecs.BOM_UTF8), "ttl", url, builder)
+
+
+def decode_json(data: bytes) -> Any:
+    """Unlike msgspec, `json` accepts what invalidates only one record, such as a lone surrogate."""
+    try:
+        return json.loads(data, strict=False)
+    except UnicodeError as error:
+        raise InvalidFileError(f"its text encoding is not UTF-8: {error}") from None
+    except (ValueError, RecursionError) as error:
+        raise InvalidFileError(f"it is not valid JSON, or is truncated: {error}") from None
+
+
+def parse_search_result(document: Any, site_url: str, builder: RecordBuilder) -> Page:
+    """Read a response of CKAN's `package_search`."""
+    match document:
+        case {"success": True, "result": {"count": int(total), "results": list(packages)}}:
+            return Page(list(read_packages(packages, site_url, builder)), total)
+        case {"success": False, "error": error}:
+            raise InvalidFileError(f"CKAN reports an error: {error!s:.300}")
+    raise InvalidFileError(f"expected a result of package_search, got {reprlib.repr(document)}")
+
+
+def _parse_json(document: Any, url: str | None, builder: RecordBuilder) -> Page:
+    match document:
+        case {"success": _}:
+            return parse_search_result(document, "", builder)
+        case {"dataset": list(entries)} if _has_data_json_context(document):
+            return Page(read_data_json(entries, builder))
+        case list(entries) if not any(map(_is_json_ld, entries)):
+            return Page(read_data_json(entries, builder))
+    try:
+        _replace_contexts(document)
+        data = json.dumps(document, allow_nan=False).encode()
+    except (ValueError, RecursionError) as error:
+        raise InvalidFileError(f"it is not valid JSON-LD: {error}") from None
+    return _parse_rdf(data, "jsonld", url, builder)
+
+
+def _has_data_json_context(document: dict[str, Any]) -> bool:
+    context = document.get("@context")
+    return context is None or bool(_DATA_JSON_CONTEXT_PATTERN.fullmatch(str(context)))
+
+
+def _is_json_ld(entry: object) -> bool:
+    if not isinstance(entry, dict):
+        return False
+    return any(key in ("@context", "@graph") or "://" in key for key in entry)
+
+
+def _replace_contexts(value: object) -> None:
+    """Replace each reference to the context of schema.org, and refuse any other."""
+    if isinstance(value, dict) and (contexts := value.get("@context")):
+        contexts = contexts if isinstance(contexts, list) else [contexts]
+        value["@context"] = list(map(_resolve_context, contexts))
+    for item in value.values() if isinstance(value, dict) else value:  # type: ignore[attr-defined]
+        if isinstance(item, dict | list):
+            _replace_contexts(item)
+
+
+def _resolve_context(context: object) -> object:
+    if not isinstance(context, str):
+        return context
+    if _SCHEMA_CONTEXT_PATTERN.fullmatch(context):
+        return dict(_SCHEMA_CONTEXT)
+    raise InvalidFileError(
+        f"it refers to the remote @context {context!r:.200}, which is never fetched; "
+        "put that context into the document, or harvest the catalog as Turtle or RDF/XML"
+    )
+
+
+def _convert_xml(data: bytes) -> bytes:
+    """Return the XML in UTF-8. The RDF parser reads only that, and does not bound entities."""
+    encodings: list[str] = [json.detect_encoding(data)]
+
+    def check_entity(name: str, is_parameter: bool, value: str | None, *_: object) -> None:
+        if value is None or re.search("&(?!amp;|#)", value):
+            raise InvalidFileError(f"its entity {name!r} is external or nested, and is not read")
+
+    parser = expat.ParserCreate()
+    parser.EntityDeclHandler = check_entity
+    parser.XmlDeclHandler = lambda _, encoding, __: encodings.append(encoding or encodings[0])
+    try:
+        parser.Parse(data, True)
+        text = data.decode(encodings[-1])
+    except (expat.ExpatError, ValueError, LookupError) as error:
+        raise InvalidFileError(f"it is not valid XML, or is truncated: {error}") from None
+    return _XML_DECLARATION_PATTERN.sub("", text).encode()
+
+
+def _parse_rdf(data: bytes, extension: str, url: str | None, builder: RecordBuilder) -> Page:
+    try:
+        from topicring.harvest.rdf_catalogs import parse_rdf
+    except ImportError as error:
+        raise InvalidRequestError(
+            f"RDF needs the extra `harvest` ({error}); run: pip install 'topicring[harvest]'"
+        ) from None
+    return parse_rdf(data, extension, url, builder)

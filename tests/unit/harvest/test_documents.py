@@ -1,0 +1,168 @@
+"""Each catalog format gives the same rows."""
+
+import codecs
+import gzip
+import io
+import json
+from pathlib import Path
+
+import pytest
+
+from tests.support.catalog_server import TURTLE_PREFIXES, CatalogServer
+from topicring.files.formats import InvalidFileError
+from topicring.harvest import documents
+from topicring.harvest.catalogs import FileCatalog
+from topicring.harvest.datasets import RecordBuilder
+from topicring.harvest.geometry import compute_bounding_box
+
+SAMPLES = {path.name: path.read_bytes() for path in (Path(__file__).parent / "catalogs").iterdir()}
+EXPECTED_METADATA = {
+    "https://data.example/dataset/ice": {
+        "title": "Sea ice near Tromsø",
+        "description": "Daily extent.",
+        "keywords": ["Arctic", "ice"],
+        "url": "https://data.example/ice",
+        "organization": "Polar Lab",
+        "licence": "https://creativecommons.org/licenses/by/4.0/",
+        "formats": ["CSV", "NETCDF"],
+        "issued": "2020-01-15",
+        "modified": "2026-03-01T12:00:00Z",
+        "temporal_start": "1979-01-01",
+        "temporal_end": "2025-12-31",
+        "bbox": {"west": 10.5, "south": 69, "east": 20, "north": 81.25},
+    },
+    "https://data.example/dataset/cod": {"title": "Cod"},
+}
+
+
+def read_records(data, language="en", max_metadata_bytes=16_384):
+    data = data if isinstance(data, bytes) else json.dumps(data).encode()
+    catalog = FileCatalog(io.BytesIO(data), RecordBuilder(language, max_metadata_bytes))
+    return list(catalog.fetch_page(catalog.first_url).records)
+
+
+def read_metadata(data, **options):
+    rows = [json.loads(record.line) for record in read_records(data, **options)]
+    for row in rows:
+        del row["metadata"]["_text_digest"]
+    return {row["source"]: row["metadata"] for row in rows}
+
+
+@pytest.mark.parametrize("convert", [bytes, gzip.compress, lambda data: codecs.BOM_UTF8 + data])
+@pytest.mark.parametrize("name", sorted(SAMPLES))
+def test_every_format_gives_the_same_rows(name, convert):
+    assert read_metadata(convert(SAMPLES[name])) == EXPECTED_METADATA
+    texts = {json.loads(record.line)["text"] for record in read_records(SAMPLES[name])}
+    assert texts == {"Sea ice near Tromsø\nDaily extent.\nArctic\nice", "Cod"}
+
+
+@pytest.mark.parametrize("encoding", ["ISO-8859-1", "UTF-16"])
+def test_xml_is_read_in_its_declared_encoding(encoding):
+    data = SAMPLES["dcat.rdf"].decode().replace("utf-8", encoding).encode(encoding)
+    assert read_metadata(data) == EXPECTED_METADATA
+
+
+@pytest.mark.parametrize("name", sorted(SAMPLES.keys() - {"dcat.ttl"}))
+def test_truncated_document_is_refused(name):
+    data = SAMPLES[name].rstrip()
+    for length in range(0, len(data), 7):
+        with pytest.raises(InvalidFileError):
+            read_records(data[:length])
+
+
+def test_truncated_turtle_names_the_datasets_that_it_lacks():
+    data = SAMPLES["dcat.ttl"].partition(b"<dataset/cod> a")[0]
+    errors = {record.source: record.error for record in read_records(data) if record.error}
+    assert errors == {"https://data.example/dataset/cod": "it has no title"}
+
+
+def test_language_selects_the_texts():
+    metadata = read_metadata(SAMPLES["dcat.ttl"], language="DE")["https://data.example/dataset/ice"]
+    assert (metadata["title"], metadata["keywords"]) == ("Meereis bei Tromsø", ["Arctic", "Eis"])
+    assert metadata["description"] == "Daily extent."
+    entry = {"identifier": 7, "title": {"fr": "Morue", "de": "Dorsch", "en": ""}}
+    assert read_metadata([entry], language="fr") == {"7": {"title": "Morue"}}
+    assert read_metadata([entry]) == {"7": {"title": "Dorsch"}}
+
+
+def test_relative_iri_of_a_file_stays_relative():
+    data = f'{TURTLE_PREFIXES} <dataset/1> a dcat:Dataset; dct:title "Cod" .'.encode()
+    assert read_metadata(data) == {"dataset/1": {"title": "Cod"}}
+
+
+@pytest.mark.parametrize(
+    ("entry", "source", "message"),
+    [
+        ({"identifier": "a", "title": " "}, "a", "no title"),
+        ({"identifier": "a", "title": 7}, "a", "'title' must be text"),
+        ({"identifier": "a", "title": "\ud800"}, "a", "surrogate"),
+        ({"identifier": "a", "title": "Cod", "distribution": [7]}, "a", "in 'distribution'"),
+        ({"identifier": "a", "title": "Cod", "license": "x" * 20_000}, "a", "even if truncated"),
+        ({"title": "Cod"}, None, "record 1 'Cod': it has no identifier"),
+        ({"identifier": "a\nb", "title": "Cod"}, None, "control characters"),
+        (None, None, "record 1"),
+    ],
+)
+def test_invalid_record_leaves_the_others_valid(entry, source, message):
+    invalid, valid = read_records({"dataset": [entry, {"identifier": "b", "title": "Ice"}]})
+    assert (invalid.source, invalid.line, valid.error) == (source, None, None)
+    assert message in invalid.error
+
+
+@pytest.mark.parametrize("limit", [1_024, 16_384])
+def test_large_record_is_truncated_to_the_limit(limit):
+    keywords = [f"keyword {number:04}" for number in range(2_000)]
+    entry = {"identifier": "a", "title": "Cod", "description": "é" * 50_000, "keyword": keywords}
+    (record,) = read_records([entry | {"license": "CC0"}], max_metadata_bytes=limit)
+    metadata = json.loads(record.line)["metadata"]
+    encoded = json.dumps(metadata, ensure_ascii=False, separators=(",", ":")).encode()
+    assert record.is_truncated
+    assert limit - 2 <= len(encoded) <= limit
+    assert metadata["keywords"] == keywords[: limit // 4 // 15]
+    assert (metadata["title"], metadata["licence"]) == ("Cod", "CC0")
+    assert metadata["description"].endswith("é…")
+
+
+@pytest.mark.parametrize(
+    ("geometries", "expected"),
+    [
+        (["60.5, 10"], (10, 60.5, 10, 60.5)),
+        (["170,-20,-170,-10"], (170, -20, -170, -10)),
+        (["170,-20,-170,-10", "0,0,1,1"], (-180, -20, 180, 1)),
+        (["POINT Z (1 2 300)", {"type": "Point", "coordinates": [-5, 6]}], (-5, 2, 1, 6)),
+        ([{"bbox": [1, 2, 0, 3, 4, 100]}], (1, 2, 3, 4)),
+        (["<http://www.opengis.net/def/crs/EPSG/0/28992> POINT(1 2)"], None),
+        (["500000,6000000,510000,6010000", "nan,0,1,1", "1,2,3", "{", {}, [], 7, None], None),
+        ([{"coordinates": "abc"}, {"coordinates": [[]]}, "POLYGON EMPTY"], None),
+    ],
+)
+def test_bounding_box(geometries, expected):
+    box = compute_bounding_box(geometries)
+    assert (box and tuple(box.values())) == expected
+
+
+@pytest.mark.parametrize(
+    ("template", "message"),
+    [
+        ('{"@context": "URL", "@type": "Dataset"}', "remote @context"),
+        ('{"@context": "http://schema.org", "about": {"@context": ["URL"]}}', "remote @context"),
+        ('{"@context": {"@version": 1.1, "@import": "URL"}, "@type": "Dataset"}', "JSON-LD"),
+        ('<!DOCTYPE r [<!ENTITY e SYSTEM "URL">]><r>&e;</r>', "entity 'e'"),
+        ('<!DOCTYPE r [<!ENTITY % e SYSTEM "URL"> %e;]><r/>', "entity 'e'"),
+        ('<!DOCTYPE r [<!ENTITY a "aa"><!ENTITY b "&a;&a;">]><r/>', "entity 'b'"),
+        ('<!DOCTYPE r SYSTEM "URL"><r xmlns="urn:x:"/>', "no Dataset"),
+        ("<!DOCTYPE html><html></html>", "web page"),
+        ('{"error": "maintenance"}', "no Dataset"),
+        ('{"success": false, "error": {"message": "Access denied"}}', "Access denied"),
+    ],
+)
+def test_unusable_document_is_refused_without_a_request(template, message):
+    with CatalogServer() as server, pytest.raises(InvalidFileError, match=message):
+        read_records(template.replace("URL", f"{server.url}/context").encode())
+    assert server.paths == []
+
+
+def test_decompressed_size_is_limited(monkeypatch):
+    monkeypatch.setattr(documents, "MAX_DOCUMENT_BYTES", 1_000)
+    with pytest.raises(InvalidFileError, match="exceeds 1,000 bytes"):
+        read_records(gzip.compress(b" " * 2_000))
