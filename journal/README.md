@@ -17,6 +17,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Queries whose payloads are on the disk](cold-payloads.md)
 - [Fan-out, replica choice and hedging](query-fanout.md)
 - [Query options and batches](query-options.md)
+- [Field indexes](field-indexes.md)
 - [Reads of unavailable ranges](range-outages.md)
 - [A required topic space](required-topic-space.md)
 - [One routing model for reads](routing-model.md)

@@ -34,6 +34,7 @@ async def suspend_split(exchange, key_range, blocking_name):
 @pytest.mark.parametrize("side", ["source", "target"])
 async def test_two_replicas_are_killed_and_wiped_during_a_handoff(start_exchange, side):
     exchange = await start_exchange(9, has_load=False)
+    exchange.workload.has_newer_filters = True
     await exchange.start_load(row_count=10_000)
     [key_range] = await exchange.wait_until_healthy()
     blocking_name = get_followers(key_range)[0]

@@ -8,6 +8,7 @@ async def test_wide_ring_survives_a_split_lost_replicas_and_a_restart(start_exch
     exchange = await start_exchange(
         9, has_load=False, dimensions=384, bounds=BOUNDS, sample=create_sample(384)
     )
+    exchange.workload.has_newer_filters = True
     await exchange.start_load(row_count=4000, drift_row_count=500)
     await exchange.add_peers(1)  # A group of 10 splits.
 

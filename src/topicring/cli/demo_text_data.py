@@ -69,6 +69,8 @@ class TextRow(NamedTuple):
     source: str
     title: str
     description: str
+    region: str
+    period: str
 
 
 def create_text_scenario() -> Scenario:
@@ -80,6 +82,8 @@ def create_text_scenario() -> Scenario:
         {
             "title": row.title,
             "description": row.description,
+            "region": row.region,
+            "period": row.period,
             TEXT_DIGEST_FIELD: compute_text_digest(encoder_digest, text),
         }
         for row, text in zip(rows, texts, strict=True)
@@ -97,6 +101,12 @@ def create_text_scenario() -> Scenario:
 def list_text_rows() -> list[TextRow]:
     combinations = itertools.product(_DESCRIPTIONS.items(), _REGIONS, _PERIODS)
     return [
-        TextRow(f"https://data.example/sets/{index}", f"{topic}, {region}, {period}", description)
+        TextRow(
+            f"https://data.example/sets/{index}",
+            f"{topic}, {region}, {period}",
+            description,
+            region,
+            period,
+        )
         for index, ((topic, description), region, period) in enumerate(combinations)
     ]

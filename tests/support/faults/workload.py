@@ -47,6 +47,7 @@ class Workload:
     max_operations_in_flight = 256
     write_row_counts = (1, 1, 1, 4)
     has_shared_sources = True
+    has_newer_filters = False  # A peer of release 0.5 refuses them.
 
     def __init__(self, recorder, topics, seed):
         self.recorder = recorder
@@ -156,6 +157,13 @@ class Workload:
             {"distinct": "source"},
             {"after": {"distance": 0.0, "id": row.id or "0" * 96}},
         ]
+        if self.has_newer_filters:
+            alternatives = [{"source": {"words": row.source}}, {"metadata/version": {"gt": bound}}]
+            choices += [
+                {"filter": alternatives[0]},
+                {"filter": {"any_of": alternatives}},
+                {"filter": {"metadata/version": {"exists": False}}},
+            ]
         if self._option_random.random() < 0.25:
             queries = [Query(row.vector, 5, options=options) for options in [{}, *choices]]
             await self.recorder.send_query_batch(queries)
