@@ -13,7 +13,7 @@ Figures are from 4 cores of a busy 32-core Intel VM, on which zstd takes 3.4 µs
 | On first use, and stored | It ends the repetition, but not the first 429. On 1,000 peers, every member still builds at once. |
 | In every segment build | 16 µs a realistic row, where the segment takes 13, and again in each merge of a load |
 | Once a ring has seen any filter | Its first filter then waits longer than before, since this index covers every field. |
-| **Once the range is quiet; and for an hour after a filter, in every merge** | It delays no load and no query. A ring that never filters still pays once for each large segment. |
+| **Once the range is quiet; and for an hour after a filter, in every merge** | It delays no load, and is abandoned as soon as queries or writes return. A ring that never filters still pays once for each large segment. |
 
 Only the last was built. Its price is real: after a load, each member spends about as much CPU again, and the
 disk holds 31% more for realistic rows and 7% more for tiny ones. A filter that arrives before the build, as right after a load, still

@@ -69,8 +69,6 @@ class TextRow(NamedTuple):
     source: str
     title: str
     description: str
-    region: str
-    period: str
 
 
 def create_text_scenario() -> Scenario:
@@ -82,8 +80,7 @@ def create_text_scenario() -> Scenario:
         {
             "title": row.title,
             "description": row.description,
-            "region": row.region,
-            "period": row.period,
+            **dict(zip(("region", "period"), row.title.split(", ")[-2:], strict=True)),
             TEXT_DIGEST_FIELD: compute_text_digest(encoder_digest, text),
         }
         for row, text in zip(rows, texts, strict=True)
@@ -101,12 +98,6 @@ def create_text_scenario() -> Scenario:
 def list_text_rows() -> list[TextRow]:
     combinations = itertools.product(_DESCRIPTIONS.items(), _REGIONS, _PERIODS)
     return [
-        TextRow(
-            f"https://data.example/sets/{index}",
-            f"{topic}, {region}, {period}",
-            description,
-            region,
-            period,
-        )
+        TextRow(f"https://data.example/sets/{index}", f"{topic}, {region}, {period}", description)
         for index, ((topic, description), region, period) in enumerate(combinations)
     ]

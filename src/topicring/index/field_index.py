@@ -6,7 +6,7 @@ derived data, and takes no memory until a filter reads the header.
 
 import itertools
 import unicodedata
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -118,21 +118,30 @@ def lacks_index(segment: Segment, must_be_large: bool = False) -> bool:
     return not must_be_large or segment.encoded_bytes >= MIN_LARGE_BYTES
 
 
-def ensure_index(segment: Segment, store: FileStore | None) -> None:
-    """Build the index, unless another thread does. This blocks, and reads every payload."""
+def ensure_index(
+    segment: Segment, store: FileStore | None, check_cancelled: Callable[[], None] = lambda: None
+) -> None:
+    """Build the index, unless another thread does. This blocks, and reads every payload.
+
+    It calls `check_cancelled` every few milliseconds, and passes on what that raises.
+    """
     with segment.index_lock:
         if segment.field_index is None:
             is_large = segment.encoded_bytes >= MIN_LARGE_BYTES
-            segment.field_index = _build_index(segment, store if is_large else None)
+            segment.field_index = _build_index(
+                segment, store if is_large else None, check_cancelled
+            )
 
 
-def _build_index(segment: Segment, store: FileStore | None) -> FieldIndex:
+def _build_index(
+    segment: Segment, store: FileStore | None, check_cancelled: Callable[[], None]
+) -> FieldIndex:
     if len(segment.states) >= 1 << ROW_BITS:
         raise ValueError(f"a segment must have under 2^{ROW_BITS} rows, got {len(segment.states)}")
     splitters = join_strings(_choose_splitters(segment))
     writer = BlockWriter((store or MemoryFileStore()).create_file(), BLOCK_BYTES)
     first_postings, run_starts, block_count = [], [0], 0
-    for postings in _sort_runs(segment, *splitters):
+    for postings in _sort_runs(segment, *splitters, check_cancelled):
         index = 0
         while index < len(postings):
             blocks = np.zeros(_WRITTEN_BLOCKS * BLOCK_BYTES, np.uint8)
@@ -173,11 +182,14 @@ def _choose_splitters(segment: Segment) -> list[bytes]:
     return sorted(splitters)[:: 1 + len(splitters) // MAX_SPLITTER_COUNT]
 
 
-def _sort_runs(segment: Segment, splitters: Bytes, splitter_offsets: Rows) -> Iterator[Rows]:
+def _sort_runs(
+    segment: Segment, splitters: Bytes, splitter_offsets: Rows, check_cancelled: Callable[[], None]
+) -> Iterator[Rows]:
     """Yield all postings in ascending arrays, each of which overwrites the previous one."""
     capacity = max(_MIN_RUN_POSTINGS, segment.payload_bytes // _PAYLOAD_BYTES_PER_RUN_POSTING)
     run, count = allocate_array(min(capacity, 2 * segment.payload_bytes), np.int64), 0
     for rows in _split_chunks(segment, np.arange(len(segment.states))):
+        check_cancelled()
         payloads = RowSelection.from_rows(segment, rows).read_payloads()
         entries, offsets, entry_rows, words, lines, owners = parse_payloads(*payloads, rows.item(0))
         for postings in (

@@ -16,7 +16,7 @@ import numpy as np
 from topicring.curve.interval import Interval
 from topicring.curve.rotation import Rotation
 from topicring.index.columns import ColumnsList
-from topicring.index.field_index import MIN_INDEXED_ROWS, ensure_index
+from topicring.index.field_index import MIN_INDEXED_ROWS, ensure_index, lacks_index
 from topicring.index.field_lookup import BLOCK_WORK, RowLookup
 from topicring.index.filtered_search import count_clauses, extract_values, match_hits
 from topicring.index.hits import PendingHits, encode_hits
@@ -77,6 +77,7 @@ class TableView:
     ) -> None:
         """`search` writes large field indexes to `store`."""
         self.work = 0  # Of all searches so far.
+        self.may_build_large = True  # The indexes that take space in the store.
         self.is_cancelled = False  # Another thread may set it to end `search` early.
         self._vector_bytes = 4 * dimensions
         self._segments, self._columns, self._is_cosine = segments, columns, is_cosine
@@ -119,8 +120,9 @@ class TableView:
         self._final_work = self._lookup_due_work = sys.maxsize
         for segment in self._unindexed_segments:
             self._check_cancelled()
-            with contextlib.suppress(DiskFailedError):  # A full disk must not stop reads.
-                ensure_index(segment, self._store)
+            if self.may_build_large or not lacks_index(segment, must_be_large=True):
+                with contextlib.suppress(DiskFailedError):  # A full disk must not stop reads.
+                    ensure_index(segment, self._store)
         self._narrow_segments(query.filter, sys.maxsize, may_block=True)
         return self._find_hits(query, interval, may_block=True)
 

@@ -43,6 +43,13 @@ RETRY_DELAY_FACTOR = 10
 # only while the range is quiet, so that a first filter need not wait and no other request pays.
 FILTER_MEMORY = 3600.0
 BULK_FILTER_MEMORY = 60.0
+# This member's searches a second, and their burst, beyond which a build for no filter is abandoned.
+MAX_QUIET_SEARCH_RATE = 10
+MAX_QUIET_SEARCH_BURST = 5
+
+
+class _BusyError(Exception):
+    pass
 
 
 class Compactor:
@@ -53,12 +60,17 @@ class Compactor:
         store: FileStore,
         request_checkpoint: Callable[[], Awaitable[object]],
         is_serving_queries: Callable[[], bool],
+        count_searches: Callable[[], int] = lambda: 0,
+        has_spare_space: Callable[[], bool] = lambda: True,
     ) -> None:
         self._runtime = runtime
         self._get_table = get_table  # A snapshot replaces the table.
         self._store = store
         self._request_checkpoint = request_checkpoint
         self._is_serving_queries = is_serving_queries
+        self._count_searches = count_searches
+        self._has_spare_space = has_spare_space
+        self._quiet_time = -math.inf  # After an abandoned build, the range is not quiet until then.
         self._tasks = TaskSet(is_critical=False)
         self._is_running = False
         self._filter_time = -math.inf
@@ -99,7 +111,7 @@ class Compactor:
             self._tasks.spawn(self._run_job(lambda: self._merge_segments(table, compaction)))
         elif segment := self._find_unindexed_segment(table):
             self._is_running = True
-            self._tasks.spawn(self._run_job(lambda: self._index_segment(segment)))
+            self._tasks.spawn(self._run_job(lambda: self._index_segment(table, segment)))
         elif policy is IDLE_POLICY and table.has_unpersisted_index():
             self._is_running = True
             self._tasks.spawn(self._run_job(self._persist_indexes))
@@ -141,13 +153,31 @@ class Compactor:
         return self._runtime.get_time() < self._filter_time + memory
 
     def _find_unindexed_segment(self, table: DescriptorTable) -> Segment | None:
+        if not self._has_spare_space():
+            return None
         if self._is_filter_recent():
             return table.find_unindexed_segment(must_be_large=False)
         is_quiet = self._choose_policy() is IDLE_POLICY and not self._is_serving_queries()
-        return table.find_unindexed_segment(must_be_large=True) if is_quiet else None
+        if is_quiet and self._runtime.get_time() >= self._quiet_time:
+            return table.find_unindexed_segment(must_be_large=True)
+        return None
 
-    async def _index_segment(self, segment: Segment) -> None:
-        await self._runtime.run_in_worker(functools.partial(ensure_index, segment, self._store))
+    async def _index_segment(self, table: DescriptorTable, segment: Segment) -> None:
+        get_time, is_needed = self._runtime.get_time, self._is_filter_recent()
+        start_time, first_count = get_time(), self._count_searches() + MAX_QUIET_SEARCH_BURST
+
+        def check_quiet() -> None:
+            """The worker thread calls this. The group's published rate would come too late."""
+            max_count = first_count + MAX_QUIET_SEARCH_RATE * (get_time() - start_time)
+            is_busy = self._written_count > MAX_IDLE_ROWS or self._count_searches() > max_count
+            if is_busy and not (is_needed or table.is_filtered or self._filter_time >= start_time):
+                raise _BusyError
+
+        try:
+            build = functools.partial(ensure_index, segment, self._store, check_quiet)
+            await self._runtime.run_in_worker(build)
+        except _BusyError:
+            self._quiet_time = get_time() + 1 + RETRY_DELAY_FACTOR * (get_time() - start_time)
 
     async def _persist_indexes(self) -> None:
         self._is_paused = True  # A checkpoint may be postponed, so the next try must wait.
@@ -160,8 +190,9 @@ class Compactor:
                 compaction.run()
             else:
                 await self._runtime.run_in_worker(functools.partial(compaction.run, self._store))
-            if (merged := compaction.merged) and lacks_index(merged) and self._is_filter_recent():
-                await self._index_segment(merged)  # Before any search can miss the index.
+            needs_index = self._is_filter_recent() and self._has_spare_space()
+            if needs_index and (merged := compaction.merged) and lacks_index(merged):
+                await self._index_segment(table, merged)  # Before any search can miss the index.
         finally:
             self._replaced_bytes += table.finish_compaction(compaction)
 

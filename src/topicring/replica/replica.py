@@ -69,6 +69,8 @@ class Replica:
             context.disk.files,
             lambda: self.log.request_checkpoint(),
             lambda: self.is_serving_queries,
+            lambda: context.counters.search_count,
+            self.has_spare_space,
         )
         self.machine = RangeMachine(context.manifest, context.directory, self._record_command)
         self.log = ReplicatedLog(
@@ -139,6 +141,10 @@ class Replica:
         record = self._directory.range_map.get_record(self.identity.group_id)
         query_rate = record.load.query_rate if record else 0.0
         return self._compactor.has_bulk_writes and query_rate < MAX_LOADING_QUERY_RATE
+
+    def has_spare_space(self) -> bool:
+        """Return whether the reserves of disk and memory are both unused."""
+        return not (self.space.warning.message or self.space.memory_warning.message)
 
     async def start(self) -> None:
         await self.log.start()

@@ -119,6 +119,9 @@ def test_search_without_disk_space_tests_payloads():
 
     table = build_large_table()
     assert count_hits(table.freeze_view(FullStore()).search(RARE_QUERY, KEY_SPACE)) == 10
+    table_view = table.freeze_view(RecordingStore())
+    table_view.may_build_large = False
+    assert count_hits(table_view.search(RARE_QUERY, KEY_SPACE)) == 10
     assert table.find_unindexed_segment(must_be_large=True)
 
 

@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 import random
 from unittest import mock
 
@@ -12,6 +13,7 @@ from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
+from topicring.protocol.commands import Write
 from topicring.replica.compactor import FILTER_MEMORY, Compactor
 from topicring.storage.errors import CorruptDataError, DiskFullError
 from topicring.storage.files import MemoryFileStore
@@ -121,6 +123,31 @@ async def test_large_segment_of_a_quiet_range_gets_a_stored_index(is_serving_que
         compactor.check_idle_table()
         await run_tasks()
     assert [len(content.files) for content in contents] == ([] if is_serving_queries else [2])
+
+
+@pytest.mark.parametrize("cause", ["searches", "writes", "space"])
+async def test_index_for_no_filter_waits_until_its_cause_is_gone(cause):
+    table, counts = tables.build_table([{"text": "x" * 1000}] * 9000), itertools.count()
+    runtime = FailingRuntime()
+
+    def count_searches():
+        """The build calls it for each chunk."""
+        if cause == "writes":
+            compactor.record_command(mock.Mock(Write, row_count=10))
+        return next(counts) if cause == "searches" else 0
+
+    arguments = MemoryFileStore(), None, lambda: False, count_searches, lambda: cause != "space"
+    compactor = Compactor(runtime, lambda: table, *arguments)
+    for _ in range(4):
+        compactor.check_idle_table()
+        await run_tasks()
+    assert table.find_unindexed_segment(must_be_large=True)
+    assert runtime.call_count == (cause != "space")
+    cause, runtime.now = None, 100
+    for _ in range(2):
+        compactor.check_idle_table()
+        await run_tasks()
+    assert not table.find_unindexed_segment(must_be_large=True)
 
 
 async def test_merge_builds_an_index_only_after_a_recent_filter():

@@ -154,6 +154,7 @@ class FilteredSearchService:
         if writes and waits_for_writes:
             return None
         view = state.table.freeze_view(self._store)
+        view.may_build_large = replica.has_spare_space()
         pending = PendingCommands(writes)  # A frozen copy.
 
         def is_affected(vector: bytes, filtered_hits: FilteredHits) -> bool:
