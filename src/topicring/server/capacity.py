@@ -22,7 +22,8 @@ WORKING_MEMORY_BYTES = 48 << 20
 def add_capacity(peer: PeerInfo, settings: ProcessSettings) -> PeerInfo:
     """Return `peer` with its capacity. Call it before the replica is loaded into memory."""
     memory_bytes = measure_total_memory(settings.max_memory_bytes)
-    memory_bytes -= psutil.Process().memory_info().rss + WORKING_MEMORY_BYTES
+    memory_bytes -= psutil.Process().memory_info().rss + MEMORY_MARGIN_BYTES
+    memory_bytes -= min(WORKING_MEMORY_BYTES, memory_bytes // 2)
     file_system, directory = OsFileSystem(), str(settings.data_directory)
     disk_bytes = settings.max_disk_bytes or sys.maxsize
     with contextlib.suppress(OSError):  # The peer reports a failed disk when it first uses it.
@@ -30,6 +31,6 @@ def add_capacity(peer: PeerInfo, settings: ProcessSettings) -> PeerInfo:
         disk_bytes = min(disk_bytes, file_system.measure_capacity(directory)[0] + used_bytes)
     return replace(
         peer,
-        memory_level=encode_capacity(memory_bytes - MEMORY_MARGIN_BYTES),
+        memory_level=encode_capacity(memory_bytes),
         disk_level=encode_capacity(disk_bytes - get_margin_bytes(disk_bytes)),
     )

@@ -1,4 +1,5 @@
 import json
+import re
 
 import pytest
 from click.testing import CliRunner
@@ -8,6 +9,7 @@ from tests.support.client.commands import run_command
 from tests.support.fake_peer import create_intervals, create_record
 from topicring.cli.main import main
 from topicring.curve.interval import KEY_SPACE
+from topicring.model.capacity import encode_capacity
 from topicring.model.impairment import Impairment
 
 __all__ = ["run_command"]
@@ -111,6 +113,21 @@ def test_status_shows_balance_and_only_unhealthy_ranges(run_command, server):
     assert "5/5" not in output
     assert "5/5" in run_command("status", "--ranges").stdout
     assert json.loads(run_command("status", "--json").stdout)["summary"]["peer_count"] == 12
+    assert "Capacity   " not in output.partition("\n\n")[0]
+
+
+def test_status_shows_the_capacity_and_use_of_each_range(run_command, server):
+    records = []
+    for index, interval in enumerate(create_intervals(2)):
+        sizes = dict.fromkeys(("byte_count", "memory_bytes"), 128 * 1024)
+        record = create_record(index, interval, descriptor_count=1024, **sizes)
+        levels = dict.fromkeys(("memory_level", "disk_level"), encode_capacity(4**index << 19))
+        members = tuple(replace(each, peer=replace(each.peer, **levels)) for each in record.members)
+        records.append(replace(record, members=members))
+    server.peer.set_records(records)
+    output = run_command("status", "--ranges").stdout
+    assert "about 10,240 descriptors; 20% used, and 50% in the fullest range" in output
+    assert re.search(r"1,024 +2,048 +50%", output) and re.search(r"1,024 +8,192 +12%", output)
 
 
 @pytest.mark.parametrize(
