@@ -20,6 +20,7 @@ from topicring import Client
 from topicring.model.errors import TopicringError
 
 TOPICRING = (sys.executable, "-m", "topicring")
+START_TIMEOUT = 150
 UNLIMITED = ("--quota", 0, "--write-rate", 0)
 
 
@@ -66,9 +67,11 @@ def main(directory, host_count, core_count, workers, descriptor_count, bench_arg
             cleanup.callback(process.terminate)
         if is_new:
             run_command("bootstrap", *exchange, "--first-ring", "--timeout", 600, *addresses)
-        settled_count = 0
+        settled_count, deadline = 0, time.monotonic() + START_TIMEOUT
         while settled_count < 5:  # Further workers start once the first is in the ring.
             settled_count = settled_count + 1 if all(map(is_settled, urls)) else 0
+            if time.monotonic() > deadline:
+                raise click.ClickException(f"the hosts are not ready; see the logs in {directory}")
             time.sleep(0.5)
         token = run_command("issue-token", *exchange, "--publisher", "bench", *UNLIMITED)
         arguments = ["--token", token, "--descriptors", descriptor_count, *bench_arguments]
