@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from topicring.balancing.spread import Spread
 from topicring.model.manifest import MAX_GROUP_SIZE, MIN_GROUP_SIZE, Manifest
-from topicring.model.ring import VOTER_COUNT, Member, PeerInfo
+from topicring.model.ring import VOTER_COUNT, Member, PeerInfo, RangeRecord
 
 # With `auto`, the ring stays at this many ranges while its groups grow from the smallest size to
 # the largest. A further range would cost queries more than a further learner costs writes; see
@@ -73,3 +73,9 @@ def _prefer_counts(count: int, preferred: list[int], window: tuple[float, float]
         if start <= count <= end:
             return int(low + (high - low) * (count - start) / (end - start))
     return count
+
+
+def is_surplus_worker(manifest: Manifest, records: Sequence[RangeRecord], peer: PeerInfo) -> bool:
+    """Return whether every group has its limit of the other workers of the credential of `peer`."""
+    group_size = compute_group_size(manifest, sum(len(record.members) for record in records))
+    return bool(records) and all(has_sibling_limit(r.members, peer, group_size) for r in records)

@@ -9,11 +9,12 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 from topicring.balancing.balancer import choose_group
+from topicring.balancing.counts import is_surplus_worker
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.leadership.reconfigurator import ADDRESS_CHECK_TIMEOUT
 from topicring.membership.planning import run_planner
 from topicring.model.errors import InvalidRequestError, QuotaExceededError, TopicringError
-from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord, generate_id
+from topicring.model.ring import VOTER_COUNT, GroupId, Member, PeerInfo, RangeRecord, generate_id
 from topicring.protocol.membership_messages import JOIN_GROUP, JoinReply, JoinRequest
 from topicring.protocol.method import CallError
 from topicring.protocol.state_size import StateSize
@@ -88,6 +89,12 @@ class Joiner:
             if each.protocol_version > endpoint.local.version
         ]
         avoided_ids = {*dissolved_ids, *self._avoided_ids, *newer_ids}
+        if is_surplus_worker(context.manifest, self._range_map.get_records(), endpoint.local):
+            self.capacity_warning.set(
+                "every group has its limit of this host's workers, and a further range needs "
+                f"workers of {VOTER_COUNT} credentials; add workers elsewhere, or lower --workers"
+            )
+            return None
         record = await self._choose_fitting_group(record, avoided_ids)
         if record is None or endpoint.ring_id is None:
             return None

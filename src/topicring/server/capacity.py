@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+from pathlib import Path
 
 import psutil
 from msgspec.structs import replace
@@ -19,16 +20,23 @@ from topicring.storage.os_file_system import OsFileSystem
 WORKING_MEMORY_BYTES = 48 << 20
 
 
+def measure_disk_capacity(settings: ProcessSettings, *other_directories: Path) -> int:
+    """The files of the data directory, and of `other_directories`, count as free space."""
+    file_system, directory = OsFileSystem(), str(settings.data_directory)
+    disk_bytes = settings.max_disk_bytes or sys.maxsize
+    with contextlib.suppress(OSError):  # The peer reports a failed disk when it first uses it.
+        paths = (directory, *map(str, other_directories))
+        used_bytes = sum(sum(measure_files(file_system, path).values()) for path in paths)
+        disk_bytes = min(disk_bytes, file_system.measure_capacity(directory)[0] + used_bytes)
+    return disk_bytes
+
+
 def add_capacity(peer: PeerInfo, settings: ProcessSettings) -> PeerInfo:
     """Return `peer` with its capacity. Call it before the replica is loaded into memory."""
     memory_bytes = measure_total_memory(settings.max_memory_bytes)
     memory_bytes -= psutil.Process().memory_info().rss + MEMORY_MARGIN_BYTES
     memory_bytes -= min(WORKING_MEMORY_BYTES, memory_bytes // 2)
-    file_system, directory = OsFileSystem(), str(settings.data_directory)
-    disk_bytes = settings.max_disk_bytes or sys.maxsize
-    with contextlib.suppress(OSError):  # The peer reports a failed disk when it first uses it.
-        used_bytes = sum(measure_files(file_system, directory).values())
-        disk_bytes = min(disk_bytes, file_system.measure_capacity(directory)[0] + used_bytes)
+    disk_bytes = measure_disk_capacity(settings)
     return replace(
         peer,
         memory_level=encode_capacity(memory_bytes),

@@ -50,7 +50,9 @@ def plan_all_steps(states, can_shrink=False):
         old_ids, new_ids = get_voter_ids(steps[-1]), get_voter_ids(members)
         assert len(old_ids - new_ids) <= 1 and len(new_ids - old_ids) <= 1
         assert all(by_id[member_id].is_healthy for member_id in new_ids - old_ids)
-        assert len({by_id[member_id].member.peer.name for member_id in new_ids}) == len(new_ids)
+        assert len({by_id[member_id].member.peer.credential_name for member_id in new_ids}) == len(
+            new_ids
+        )
         if not can_shrink and len(old_ids) <= 5:
             assert compute_tolerance(by_id, new_ids) >= compute_tolerance(by_id, old_ids)
         assert LEADER_ID in get_voter_ids(members)

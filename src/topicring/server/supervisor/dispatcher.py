@@ -52,11 +52,12 @@ class Dispatcher:
         self._paused_keys: list[selectors.SelectorKey] = []
         self._dialer_deadlines: dict[socket.socket, float] = {}  # Until their hello, oldest first.
 
-    def listen_for_peers(self, address: str) -> None:
-        self._listen(address, "the peer", self._accept_dialer)
+    def listen_for_peers(self, address: str) -> list[socket.socket]:
+        return self._listen(address, "the peer", self._accept_dialer)
 
-    def listen_for_clients(self, address: str) -> None:
+    def listen_for_clients(self, address: str) -> list[socket.socket]:
         self._http_listeners = self._listen(address, "the HTTP API", self._accept_client)
+        return self._http_listeners
 
     def close_http_listeners(self) -> None:
         self._resume_listeners()

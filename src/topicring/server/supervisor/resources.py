@@ -9,6 +9,7 @@ from typing import NamedTuple
 from topicring.model.worker_names import MAX_WORKER_COUNT
 from topicring.runtime.files import create_directory
 from topicring.runtime.host import measure_total_memory
+from topicring.server.capacity import measure_disk_capacity
 from topicring.server.settings import ProcessSettings
 from topicring.storage.file_system import WORKERS_DIRECTORY, measure_files
 from topicring.storage.os_file_system import OsFileSystem
@@ -26,13 +27,8 @@ class Limits(NamedTuple):
 
 
 def measure_host_limits(settings: ProcessSettings) -> Limits:
-    """The workers' own files count as free space."""
     create_directory(settings.data_directory)
-    file_system, directory = OsFileSystem(), str(settings.data_directory)
-    disk_bytes = file_system.measure_capacity(directory)[0]
-    for path in (directory, f"{directory}/{WORKERS_DIRECTORY}"):
-        disk_bytes += sum(measure_files(file_system, path).values())
-    disk_bytes = min(disk_bytes, settings.max_disk_bytes or disk_bytes)
+    disk_bytes = measure_disk_capacity(settings, settings.data_directory / WORKERS_DIRECTORY)
     return Limits(measure_total_memory(settings.max_memory_bytes), disk_bytes)
 
 

@@ -83,12 +83,12 @@ class Worker:
 
     def get_warning(self) -> str | None:
         """Return what is wrong with the host's workers. The first one that serves reports it."""
-        slots = self._table.get_used_slots()
-        if any(slots[n].state == WorkerState.SERVING for n in slots if n < self.number):
+        slots, reasons = self._table.get_used_slots(), self._find_unavailable_workers()
+        if any(number < self.number and number not in reasons for number in slots):
             return self._warning.message
         failures = [
             f"worker {self._get_name(number)} {reason}"
-            for number, reason in self._find_unavailable_workers().items()
+            for number, reason in reasons.items()
             if slots[number].failure or slots[number].state == WorkerState.SERVING
         ]
         return "; ".join(filter(None, [self._warning.message, *failures])) or None

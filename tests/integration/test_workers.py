@@ -1,0 +1,135 @@
+"""What the operator of a host with workers uses. The tests share one ring of 5 hosts, in order."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import urllib.request
+from pathlib import Path
+
+import psutil
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from tests.support.peer_processes import TIMEOUT, fetch_status
+from tests.support.waiting import wait_until
+from topicring import LocalCluster
+from topicring.server.pid_file import find_process, wait_for_exit
+
+NAMES = ["peer-000", "peer-000+2", "peer-000+3"]
+
+
+class Host:
+    def __init__(self, cluster):
+        self.cluster, self.peer, self.process = cluster, cluster.peers[0], None
+        self.log_path = Path(self.peer.log_file)
+
+    def start(self, *options):
+        with self.log_path.open("ab") as log_file:
+            self.process = subprocess.Popen([*self.peer.command, *options], stderr=log_file)
+
+    def wait_for_workers(self):
+        def fetch_ready_workers():
+            workers = (fetch_status(self.peer) or {}).get("workers", [])
+            return [worker["name"] for worker in workers if worker["ready"]] == NAMES and workers
+
+        return wait_until(fetch_ready_workers)
+
+    def run_trust_command(self, *arguments):
+        exchange_directory = Path(self.peer.data_dir).parents[1] / "exchange"
+        address = self.cluster.peers[1].address
+        return run_command(*arguments, "--exchange-dir", exchange_directory, "--via", address)
+
+
+def run_command(*arguments):
+    command = [sys.executable, "-m", "topicring", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT)
+
+
+def fetch_metric(peer, name):
+    with urllib.request.urlopen(f"{peer.url}/metrics", timeout=TIMEOUT) as response:
+        families = text_string_to_metric_families(response.read().decode())
+    return [
+        sample.labels for family in families for sample in family.samples if sample.name == name
+    ]
+
+
+@pytest.fixture(scope="module")
+def host():
+    with LocalCluster(5) as cluster:
+        host = Host(cluster)
+        cluster.stop_peer(host.peer.name)
+        host.start("--workers", "3", "--max-memory", "3G")
+        try:
+            host.wait_for_workers()
+            yield host
+        finally:
+            host.process.terminate()
+            host.process.wait(TIMEOUT)
+
+
+def test_status_doctor_and_metrics_cover_every_worker(host):
+    assert find_process(Path(host.peer.pid_file)).pid == host.process.pid
+    output = run_command("status", "--url", host.peer.url).stdout
+    assert [line.split()[0] for line in output.splitlines() if line.startswith("peer-")] == NAMES
+    findings = json.loads(run_command("doctor", "--data-dir", host.peer.data_dir, "--json").stdout)
+    assert {*NAMES[1:], "inbound port"} <= {finding["check"] for finding in findings}
+    assert fetch_metric(host.peer, "topicring_ready") == [{"worker": name} for name in NAMES]
+    assert len({worker["watermark_path"] for worker in host.wait_for_workers()}) == 3
+
+
+def test_hanging_worker_is_reported_and_gets_no_client(host):
+    pid = host.wait_for_workers()[0]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+
+        def fetch_report():
+            with contextlib.suppress(OSError):  # It may still get a connection.
+                return urllib.request.urlopen(f"{host.peer.url}/v1/status", timeout=1).read()
+
+        wait_until(fetch_report)
+        wait_until(lambda: all(fetch_report() for _ in range(6)))
+        assert fetch_status(host.peer)["stopped_workers"] == {NAMES[0]: "does not answer"}
+        assert {"cause": "workers", "worker": NAMES[1]} in fetch_metric(
+            host.peer, "topicring_fault"
+        )
+        assert run_command("status", "--url", host.peer.url, "--safe-to-stop").returncode == 1
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    host.wait_for_workers()
+
+
+def test_renewal_and_reload_reach_every_worker(host):
+    result = host.run_trust_command("renew", "--all")
+    assert "Renewed 7 of 7 peers" in result.stdout, result.stderr
+    host.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: host.log_path.read_text().count("reloaded the peer certificate") == 3)
+
+
+def test_one_worker_can_neither_leave_nor_be_revoked(host):
+    result = run_command("leave", "--data-dir", Path(host.peer.data_dir) / "workers" / "2")
+    assert (result.returncode, "lower --workers" in result.stderr) == (1, True)
+    result = host.run_trust_command("revoke", "--peer", NAMES[1], "--force")
+    assert (result.returncode, "--peer peer-000 revokes all" in result.stderr) == (2, True)
+
+
+def test_workers_end_with_their_supervisor_which_reports_a_common_error(host):
+    workers = psutil.Process(host.process.pid).children()
+    host.process.kill()
+    host.process.wait()
+    assert len(workers) == 3 and not wait_for_exit(workers, TIMEOUT)
+
+    command = host.cluster.peers[1].command
+    host.start("--workers", "3", "--credentials", command[command.index("--credentials") + 1])
+    assert host.process.wait(TIMEOUT) == 1
+    assert host.log_path.read_text().splitlines()[-1].startswith("Error: ")
+    host.start("--workers", "3")
+    host.wait_for_workers()
+
+
+def test_revocation_covers_every_worker(host):
+    result = host.run_trust_command("revoke", "--peer", NAMES[0])
+    assert result.returncode == 0, result.stderr
+    wait_until(lambda: [w.get("revoked") for w in fetch_status(host.peer)["workers"]] == [True] * 3)
