@@ -6,12 +6,14 @@ import ssl
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
+from topicring.model.capacity import encode_capacity
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.server.supervisor.dispatcher import Dispatcher, Route
-from topicring.server.supervisor.resources import Limits, read_cpu_quota
+from topicring.server.supervisor.resources import read_cpu_quota
 from topicring.server.supervisor.table import WorkerState, WorkerTable
 from topicring.server.supervisor.worker import find_growth_obstacle
 from topicring.transport.shared_port import SERVER_NAMES, HelloParser, create_passing_pair
@@ -127,12 +129,13 @@ def build_range_map(versions, memory_bytes=0):
 
 
 def test_no_worker_is_added_beside_release_0_5_or_if_the_range_would_not_fit():
-    share = Limits(GIB, GIB)
-    assert find_growth_obstacle(build_range_map([6, 6, 6]), "p0", share) is None
-    assert "0.5.0, such as p2" in find_growth_obstacle(build_range_map([6, 6, 5]), "p0", share)
+    level = encode_capacity(GIB)
+    local = PeerInfo("p0", "", "", "", memory_level=level, disk_level=level)
+    assert find_growth_obstacle(build_range_map([6, 6, 6]), local) is None
+    assert "0.5.0, such as p2" in find_growth_obstacle(build_range_map([6, 6, 5]), local)
     large_map = build_range_map([6, 6, 6], memory_bytes=GIB)
-    assert "lower --workers" in find_growth_obstacle(large_map, "p0", share)
-    assert find_growth_obstacle(large_map, "other", share) is None
+    assert "lower --workers" in find_growth_obstacle(large_map, local)
+    assert find_growth_obstacle(large_map, replace(local, name="other")) is None
 
 
 @pytest.mark.parametrize(

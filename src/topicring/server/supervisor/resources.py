@@ -11,8 +11,7 @@ from topicring.runtime.files import create_directory
 from topicring.runtime.host import measure_total_memory
 from topicring.server.capacity import measure_disk_capacity
 from topicring.server.settings import ProcessSettings
-from topicring.storage.file_system import WORKERS_DIRECTORY, measure_files
-from topicring.storage.os_file_system import OsFileSystem
+from topicring.storage.file_system import WORKERS_DIRECTORY
 
 # `auto` gives each worker at least this much memory, and this much of a --max-disk.
 MIN_AUTO_SHARE_BYTES = 1 << 30

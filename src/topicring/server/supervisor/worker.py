@@ -9,11 +9,12 @@ from typing import Any
 
 from topicring.gossip.range_map import RangeMap
 from topicring.model.api import Status
+from topicring.model.capacity import decode_capacity
 from topicring.model.diagnosis import Finding
 from topicring.model.errors import InvalidRequestError, TopicringError, UnavailableError
+from topicring.model.ring import PeerInfo
 from topicring.model.worker_names import WORKER_PROTOCOL_VERSION, build_worker_name
 from topicring.protocol.state_size import StateSize
-from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.runtime.diagnostics import ActiveWarning, format_bytes
 from topicring.runtime.tasks import gather_results
 from topicring.server.control import call_command
@@ -22,13 +23,11 @@ from topicring.server.settings import ProcessSettings, is_wildcard_host
 from topicring.server.supervisor import directories
 from topicring.server.supervisor.resources import Limits
 from topicring.server.supervisor.table import HEARTBEAT_PERIOD, WorkerState, WorkerTable
-from topicring.storage.disk import get_margin_bytes
 from topicring.transport.address import parse_address
 from topicring.transport.shared_port import PassedListener
 
 logger = logging.getLogger(__name__)
 
-PROCESS_MEMORY_BYTES = 170 << 20
 _CALL_TIMEOUT = 2.0
 _RETIREMENT_RETRY_DELAY = 5.0
 
@@ -102,7 +101,9 @@ class Worker:
                 self.slot.is_ready = peer.get_status().unready_reason is None
                 self.slot.heartbeat_time, self.slot.state = time.monotonic(), WorkerState.SERVING
                 if self.number == 1 and not self._table.can_add_workers:
-                    self._table.can_add_workers = self._check_ring(peer.gossip.range_map)
+                    self._table.can_add_workers = self._check_ring(
+                        peer.gossip.range_map, peer.endpoint.local
+                    )
                 apply_limits(self.get_limits())
                 await asyncio.sleep(HEARTBEAT_PERIOD)
         finally:
@@ -191,13 +192,12 @@ class Worker:
         reasons.pop(self.number, None)
         return reasons
 
-    def _check_ring(self, range_map: RangeMap) -> bool:
+    def _check_ring(self, range_map: RangeMap, local: PeerInfo) -> bool:
         """Return whether the workers without a directory may start."""
         running_count = self._table.share_count
         if running_count == self._worker_count:
             return True
-        share = self._host_limits.divide(self._worker_count)
-        if obstacle := find_growth_obstacle(range_map, self._credential_name, share):
+        if obstacle := find_growth_obstacle(range_map, local):
             counts = f"only {running_count} of {self._worker_count}"
             self._warning.set(f"{counts} workers run, because {obstacle}")
             return False
@@ -210,8 +210,8 @@ class Worker:
         )
 
 
-def find_growth_obstacle(range_map: RangeMap, credential_name: str, share: Limits) -> str | None:
-    """Return why no worker may be added, which would lower each one's limits to `share`."""
+def find_growth_obstacle(range_map: RangeMap, local: PeerInfo) -> str | None:
+    """Return why no worker may be added. The capacity of `local` is that of the new share."""
     records = range_map.get_records()
     if old_names := sorted(
         member.peer.name
@@ -223,16 +223,16 @@ def find_growth_obstacle(range_map: RangeMap, credential_name: str, share: Limit
             f"workers need an upgraded ring, and {len(old_names)} peers run release 0.5.0, such "
             f"as {old_names[0]}; the others start once all are upgraded or removed"
         )
-    memory_bytes = share.memory_bytes - PROCESS_MEMORY_BYTES - MEMORY_MARGIN_BYTES
-    disk_bytes = share.disk_bytes - get_margin_bytes(share.disk_bytes)
+    levels = local.memory_level, local.disk_level
+    memory_bytes, disk_bytes = (int(decode_capacity(level)) for level in levels)
     for record in records:
         size = StateSize.from_load(record.load)
-        is_held = any(member.peer.credential_name == credential_name for member in record.members)
+        is_held = any(member.peer.credential_name == local.name for member in record.members)
         if is_held and not size.fits_in(memory_bytes, disk_bytes):
             return (
                 f"this host's range needs {format_bytes(size.required_memory_bytes)} of memory "
                 f"and {format_bytes(size.required_disk_bytes)} of disk, and each worker would "
-                f"have {format_bytes(max(0, memory_bytes))} and {format_bytes(max(0, disk_bytes))}"
+                f"have {format_bytes(memory_bytes)} and {format_bytes(disk_bytes)}"
                 "; lower --workers, or raise --max-memory or --max-disk"
             )
     return None
