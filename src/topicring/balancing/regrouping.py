@@ -181,7 +181,9 @@ class _Planner:
         """Yield the unused `candidates` that would not break a limit of the voters' spread."""
         others = [each.member for each in self._voters[voter.range_index] if each is not voter]
         unused = (each for each in candidates if each.member.peer.name not in self._used_names)
-        for candidate in islice(unused, MAX_CANDIDATE_COUNT):
+        names = {member.peer.credential_name for member in others}
+        possible = (each for each in unused if each.member.peer.credential_name not in names)
+        for candidate in islice(possible, MAX_CANDIDATE_COUNT):
             aliases = find_region_aliases([*others, voter.member, candidate.member])
             spread = Spread(others, aliases)
             before, after = map(spread.list_violations, (voter.member.peer, candidate.member.peer))

@@ -27,6 +27,7 @@ from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.ring import Member, PeerInfo, generate_id
 from topicring.model.slots import assign_slots
+from topicring.model.worker_names import build_worker_name
 from topicring.protocol import membership_messages
 from topicring.replica.replica import MAINTENANCE_PERIOD
 from topicring.replica.writes.pacing import compute_limited_row_rate
@@ -115,6 +116,12 @@ class RingModel:
         """`capacity` is in rows."""
         for _ in range(count):
             peer = self._create_peer(host, region, institution, capacity)
+            self._start_join(peer, self.rng.random(), is_new=True)
+
+    def add_workers(self, first, count):
+        """Start `count` further workers of the peer `first`."""
+        for number in range(2, count + 2):
+            peer = replace(first, name=build_worker_name(first.name, number))
             self._start_join(peer, self.rng.random(), is_new=True)
 
     def kill_peer(self, name):

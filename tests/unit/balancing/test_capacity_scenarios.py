@@ -140,3 +140,29 @@ def test_spread_comes_before_capacity():
     load_rows(model, 2 * SMALL, duration=200)
     assert count_server_voters() <= max_count
     assert len(model.ranges) == 4
+
+
+@pytest.mark.parametrize(
+    ("hosts", "range_count", "row_count"),
+    [
+        ([(6, LARGE)] * 5, 6, 4 * LARGE),
+        ([(4, SMALL)] * 5 + [(2, LARGE)] * 5, 6, 1.4 * LARGE),
+        ([(1, SMALL)] * 12 + [(8, LARGE)] * 2, 4, 2.5 * SMALL),
+        ([(3, SMALL)] * 5 + [(3, LARGE)] * 4 + [(1, LARGE)], 5, 0.7 * LARGE),
+    ],
+)
+def test_hosts_with_workers_converge_and_fill(hosts, range_count, row_count):
+    """`hosts` has the worker count of each, and the capacity of one worker."""
+    model = build_model([capacity for _, capacity in hosts])
+    peers = [member.peer for group in model.ranges for member in group.members]
+    peers.sort(key=get_capacity)
+    for peer, (count, _) in zip(peers, sorted(hosts, key=lambda host: host[1]), strict=True):
+        model.add_workers(peer, count - 1)
+    model.run_until_stable(QUIET_PERIOD)
+    load_rows(model, row_count)
+    assert (len(model.ranges), model.first_refusal_row_count) == (range_count, None)
+    for group in model.ranges:
+        assert len({m.peer.credential_name for m in group.members if m.is_voter}) == 5
+    model.action_counts.clear()
+    model.run_for(150)
+    assert not model.action_counts
