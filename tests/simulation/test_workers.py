@@ -76,12 +76,12 @@ def test_ranges_follow_a_lower_and_then_a_higher_worker_count():
 def test_surplus_workers_are_gateways_and_leave_room_for_other_credentials():
     async def run_phases(exchange):
         await start_ring(exchange)
-        nodes = list(exchange.nodes.values())
+        nodes = [exchange.add_worker(node) for node in [*exchange.nodes.values()] * 10]
         await exchange.wait_until(lambda: all(node.is_serving for node in nodes))
         assert sum(node.replica is None for node in nodes) == 3 * (11 - 6)
         for _ in range(2):
             exchange.add_credential()
         await exchange.wait_until(lambda: count_ranges(exchange) == 2)
 
-    options = {"worker_counts": (11, 11, 11, 2, 2), "peer_count": 33}
+    options = {"worker_counts": (1, 1, 1, 2, 2), "peer_count": 3}
     run_scenario(build_plain_scenario(**options), script=run_phases)

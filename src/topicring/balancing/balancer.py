@@ -140,6 +140,14 @@ class ReleaseMembers(Merge):
 
 
 @dataclass(frozen=True)
+class HostLossMerge(Merge):
+    """A repair that most ranges need without one host's workers, so it outwaits a reboot.
+
+    As another type, it has a timer of its own: those workers return one by one.
+    """
+
+
+@dataclass(frozen=True)
 class Claim:
     source: RangeRecord
     piece_count: int
@@ -472,14 +480,13 @@ def _propose_repair_merge(
     }
     if view.voter_slot_counts[index] + donated_count >= VOTER_COUNT or not ranks:
         return
-    merge = Merge(records[min(ranks, key=ranks.__getitem__)])
+    target = records[min(ranks, key=ranks.__getitem__)]
     if leaving_count:
-        yield merge, MERGE_DELAY
+        yield Merge(target), MERGE_DELAY
     elif 2 * view.max_group_count >= view.range_count:
-        yield merge, REPAIR_MERGE_DELAY
+        yield Merge(target), REPAIR_MERGE_DELAY
     elif has_other_credentials(view, index):
-        # Without one host's workers, most ranges would merge. That must outwait its reboot.
-        yield merge, REMOVE_AFTER
+        yield HostLossMerge(target), REMOVE_AFTER
 
 
 def _propose_release_merge(

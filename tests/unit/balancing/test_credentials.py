@@ -50,7 +50,7 @@ def get_voter_names(members):
 
 def test_small_group_promotes_no_second_worker_of_a_credential():
     states = build_worker_states(["a", "b", "c", "a+2", "b+2", "d", "d+2"], voter_count=3)
-    assert get_voter_names(plan_all_steps(states)[-1]) == ["a", "b", "c", "d+2"]
+    assert get_voter_names(plan_all_steps(states)[-1]) == ["a", "b", "c", "d"]
 
 
 @pytest.mark.parametrize("fault", [{"silences": {4: 60.0}}, {"leaving": {4}}])
