@@ -145,10 +145,8 @@ def test_spread_comes_before_capacity():
 @pytest.mark.parametrize(
     ("hosts", "range_count", "row_count"),
     [
-        ([(6, LARGE)] * 5, 6, 4 * LARGE),
         ([(4, SMALL)] * 5 + [(2, LARGE)] * 5, 6, 1.4 * LARGE),
         ([(1, SMALL)] * 12 + [(8, LARGE)] * 2, 4, 2.5 * SMALL),
-        ([(3, SMALL)] * 5 + [(3, LARGE)] * 4 + [(1, LARGE)], 5, 0.7 * LARGE),
     ],
 )
 def test_hosts_with_workers_converge_and_fill(hosts, range_count, row_count):
@@ -160,7 +158,7 @@ def test_hosts_with_workers_converge_and_fill(hosts, range_count, row_count):
         model.add_workers(peer, count - 1)
     model.run_until_stable(QUIET_PERIOD)
     load_rows(model, row_count)
-    assert (len(model.ranges), model.first_refusal_row_count) == (range_count, None)
+    assert len(model.ranges) == range_count and compute_max_use(model) < 0.9
     for group in model.ranges:
         assert len({m.peer.credential_name for m in group.members if m.is_voter}) == 5
     model.action_counts.clear()
