@@ -59,6 +59,15 @@ One member's merges, with 1.25M realistic rows in writes of 55. The ratio is tha
 The guess that CPU would fall with the copies was wrong, or lost in the noise: a merge of more sources costs more for each row. The gain is in disk writes. More overlays would save further
 copies, but stay in memory and on disk until every partition has merged, so the peak would approach twice the table.
 
+## Fewer checkpoints
+
+A load of 1,000 peers on one disk left 7 to 20 cores waiting for it. A checkpoint every 8 MiB wrote each small segment just before its merge. Within 2 minutes of the last one, a checkpoint now waits for 32 MiB.
+
+| Bytes that a voter writes for a row, log included | Before | After | Private MiB at the load's end |
+|---|--:|--:|--:|
+| 250,000 tiny rows, with the merge afterwards | 665 | 458 | 85 and 93 |
+| 400,000 realistic rows, without it | 2,117 | 1,808 | 155 and 152 |
+
 ## Not built: learners that copy files after a load
 
 A learner could skip the log of a load, and copy the files afterwards for about 3 µs a realistic row instead of 13. That is the only way found to the requirement for 20 copies, and would by

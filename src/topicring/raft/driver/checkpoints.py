@@ -12,6 +12,10 @@ from topicring.storage.disk import Disk, DiskSpace
 MIN_CHECKPOINT_COST = 8 << 20
 _MAX_CHECKPOINT_COST = 32 << 20
 _COST_SHARE = 1 / 64
+# A checkpoint also writes the small segments that a load is about to merge. So within this many
+# seconds of the last one, the next waits for a multiple of the cost.
+_USUAL_INTERVAL = 120.0
+_EARLY_COST_FACTOR = 4
 # All members apply the same log, so each one scales its thresholds by a random factor. Otherwise
 # they would checkpoint together, and every commit would wait for a busy disk.
 _THRESHOLD_FACTORS = (0.5, 1.5)
@@ -35,6 +39,7 @@ class CheckpointSchedule:
         seed = f"{self._peer_name} {self._applier.applied_index}"
         self.factor = random.Random(seed).uniform(*_THRESHOLD_FACTORS)
         self._next_size_check = -math.inf
+        self._usual_time = math.inf  # Set by the next check.
 
     def postpone(self, now: float) -> None:
         self._postponed_until = now + _SIZE_CHECK_PERIOD
@@ -52,7 +57,8 @@ class CheckpointSchedule:
     def is_due(self, now: float) -> bool:
         if now >= self._next_size_check:
             self._next_size_check = now + _SIZE_CHECK_PERIOD * self.factor
-            self._max_replay_cost = self._compute_max_replay_cost()
+            self._usual_time = min(self._usual_time, now + _USUAL_INTERVAL * self.factor)
+            self._max_replay_cost = self._compute_max_replay_cost(now < self._usual_time)
         excess_cost = self._applier.replay_cost - self._max_replay_cost
         # A checkpoint copies the unapplied entries, of which a start can have many.
         return (
@@ -61,7 +67,7 @@ class CheckpointSchedule:
             and now >= self._postponed_until
         )
 
-    def _compute_max_replay_cost(self) -> float:
+    def _compute_max_replay_cost(self, is_early: bool) -> float:
         """The files that the state no longer uses count like entries: both would be freed."""
         machine = self._applier.machine
         stored_bytes = machine.estimate_size().snapshot_bytes
@@ -69,5 +75,6 @@ class CheckpointSchedule:
         refs = {file.ref for file in self._disk.list_files()}
         obsolete_bytes = sum(ref.byte_count for ref in refs - used_refs)
         new_bytes = estimate_unpersisted_bytes(machine)
-        cost = min(max(_COST_SHARE * stored_bytes, MIN_CHECKPOINT_COST), _MAX_CHECKPOINT_COST)
+        cost = max(_COST_SHARE * stored_bytes, MIN_CHECKPOINT_COST)
+        cost = min(cost * _EARLY_COST_FACTOR if is_early else cost, _MAX_CHECKPOINT_COST)
         return min(self.factor * cost, self._min_freed_bytes + new_bytes) - obsolete_bytes

@@ -1,9 +1,11 @@
 import asyncio
 import itertools
+from unittest import mock
 
 import pytest
 
 from tests.support.raft.cluster import ListMachine, run_in_simulation
+from topicring.raft.driver import checkpoints, transfer
 from topicring.raft.driver.transfer import MAX_TRANSFERS
 
 _command_numbers = itertools.count()
@@ -29,6 +31,21 @@ async def test_checkpoints_bound_the_log_and_restore_the_state(cluster):
     await cluster[2].restart()
     assert cluster[2].log.applied_index == max(snapshot_indices)
     await cluster.wait_until_converged()
+
+
+@run_in_simulation
+async def test_checkpoint_soon_after_the_last_waits_for_more_entries(cluster):
+    def count_unsaved_entries():
+        return cluster[2].log.last_index - cluster[2].drive.image.replica.snapshot.point.index
+
+    with mock.patch.object(checkpoints, "_EARLY_COST_FACTOR", 4):
+        await cluster.found_group(3)
+        for _ in range(14):
+            await cluster[1].propose(build_large_command())
+        await asyncio.sleep(50)
+        assert count_unsaved_entries() >= 14
+        await asyncio.sleep(200)
+        assert count_unsaved_entries() == 0
 
 
 @run_in_simulation
@@ -108,7 +125,11 @@ async def test_removed_members_release_their_transfers(cluster):
 @pytest.mark.parametrize(
     ("voter_count", "read_rate", "is_paced"), [(5, 100.0, True), (5, 0.0, False), (3, 100.0, False)]
 )
-def test_only_a_complete_group_with_queries_paces_transfers(voter_count, read_rate, is_paced):
+def test_only_a_complete_group_with_queries_paces_transfers(
+    voter_count, read_rate, is_paced, monkeypatch
+):
+    monkeypatch.setattr(transfer, "_PACED_FILE_BYTES_PER_SECOND", 16 << 20)  # 1 s a copy.
+
     @run_in_simulation
     async def add_learners(cluster):
         await cluster.found_group(voter_count)
