@@ -95,8 +95,7 @@ def count_facets(
     timeout: float | None,
 ) -> Procedure[api.FacetResponse]:
     """`query` has the topic and the other options. Unlike its default, infinity counts all."""
-    if isinstance(max_distance, numbers.Real) and not math.isfinite(max_distance):
-        max_distance = sys.float_info.max if max_distance == math.inf else -1.0  # It is refused.
+    max_distance = sys.float_info.max if max_distance == math.inf else max_distance
     topic, options = (query.vector, query.like, query.text), (query.filter, query.max_ranges)
     request = api.FacetRequest(_list_names(facets, "facets"), *topic, k, max_distance, *options)
     call, body = RequestAttempts(session, timeout), encode_body(request)

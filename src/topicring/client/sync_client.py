@@ -174,7 +174,7 @@ class Client(BaseClient):
 
         `k` may be up to 10,000. With `max_distance` and no `k`, all within that distance count.
         """
-        request = queries.build_request(1, False, filter, None, None, max_ranges=max_ranges)
+        request = queries.build_request(1, False, filter, None, max_distance, max_ranges=max_ranges)
         request.vector, request.like = None if vector is None else convert_vector(vector), like
         request.text = None if text is None else validate_text(text)
         answer = yield from queries.count_facets(
