@@ -75,6 +75,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 ## Membership and balancing
 
 - [Balancing policy](balancing-policy.md)
+- [Workers: one host, one credential, many peers](workers.md)
 - [Peers of unequal capacity](unequal-capacities.md)
 - [Founding with thousands of peers](founding.md)
 - [A founding ticket outside the exchange directory](founding-ticket.md)
