@@ -163,6 +163,9 @@ class Failover:
             subrequest.retry_time = now + RECEIVING_RECHECK_DELAY
             subrequest.stall_time = max(subrequest.stall_time, subrequest.retry_time)
             return None
+        if self._is_hedge_futile(subrequest, now):
+            self._defer_call(subrequest, now)
+            return None
         peer = context.replicas.choose_peer(record, subrequest.tried_names)
         is_refused = (
             not subrequest.pending_names and subrequest.refusal_count >= MAX_SHEDDING_MEMBERS
@@ -176,14 +179,29 @@ class Failover:
         if not self._admit_retry(subrequest, peer, now):
             if subrequest.refusal_count and not subrequest.pending_names:
                 raise _build_overload_error(subrequest.interval)
-            subrequest.is_deferred = True
-            subrequest.backoff = context.compute_backoff(subrequest.backoff)
-            subrequest.retry_time = now + subrequest.backoff
+            self._defer_call(subrequest, now)
             return None
         subrequest.is_deferred = False
         if subrequest.call_count > IMMEDIATE_RETRY_COUNT:
             context.request_refresh(subrequest.interval)
         return peer
+
+    def _is_hedge_futile(self, subrequest: Subrequest, now: float) -> bool:
+        """Return whether this peer's own lag makes every reply late."""
+        monitor = self._monitor
+        if not subrequest.pending_names or (subrequest.call_count == 1 and now >= self._half_time):
+            return False
+        for name in subrequest.pending_names:
+            monitor.record_late_call(name, now)
+        return bool(monitor.shed_level) or monitor.is_lagging()
+
+    def _defer_call(self, subrequest: Subrequest, now: float) -> None:
+        """Each further check wakes this process, so it waits at least as long as its loop lags."""
+        subrequest.is_deferred = True
+        subrequest.backoff = self._context.compute_backoff(
+            max(subrequest.backoff, self._monitor.loop_lag)
+        )
+        subrequest.retry_time = now + subrequest.backoff
 
     def _admit_retry(self, subrequest: Subrequest, peer: PeerInfo, now: float) -> bool:
         """Hedges and retries have the lowest priority, so they never add to an overload."""
@@ -191,15 +209,10 @@ class Failover:
         # No range is reported as missing because one of its members is.
         if subrequest.call_count == 1 and now >= self._half_time:
             return True
-        if monitor.reports:
-            for name in subrequest.pending_names:
-                monitor.record_late_call(name, now)
-            if peer.name in monitor.find_shedding_names(0, now):
-                return False
+        if monitor.reports and peer.name in monitor.find_shedding_names(0, now):
+            return False
         if subrequest.call_count == 1 and not (is_hedge or subrequest.refusal_count):
             return True  # It replaces the failed call, and adds no load.
-        if is_hedge and (monitor.shed_level or monitor.is_lagging()):
-            return False  # This peer's own lag makes every reply late.
         is_urgent = subrequest.call_count <= IMMEDIATE_RETRY_COUNT and (
             subrequest.is_deferred or not is_hedge
         )

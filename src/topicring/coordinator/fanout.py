@@ -441,10 +441,10 @@ class Fanout(Generic[Request, Reply]):
         return wake_time
 
     def _arm_timer(self, now: float, wake_time: float) -> None:
-        """A timer that is due earlier stays armed, so a query without delays arms only one."""
+        """An earlier timer stays armed, unless it is due so soon that it would probably fire."""
         if wake_time > self._deadline:
             wake_time = self._deadline
-        if wake_time < self._timer_time:
+        if wake_time < self._timer_time or wake_time - now > 2 * (self._timer_time - now):
             if self._timer is not None:
                 self._timer.cancel()
             delay = wake_time - now if wake_time > now + TIMER_RESOLUTION else TIMER_RESOLUTION

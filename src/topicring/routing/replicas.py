@@ -15,7 +15,6 @@ from topicring.gossip.range_map import RangeMap, Route
 from topicring.model.ring import Member, PeerInfo, RangeRecord
 from topicring.routing.pairing import PARTNER_COUNT
 from topicring.routing.topology import Paths, Topology
-from topicring.runtime.overload import get_load_key
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.link import Link
 
@@ -27,7 +26,6 @@ class Partner(msgspec.Struct, gc=False):
     peer: PeerInfo
     names: tuple[str]  # Of `peer` alone.
     record: RangeRecord
-    load_key: str
     added_load: int  # In calls. Writes alone make a leader the busiest member.
 
 
@@ -61,8 +59,8 @@ class ReplicaSelector:
                 self._cached_partners.pop(interval, None)
             elif link.health.suspected_until is None:
                 load: float = link.pending_count + partner.added_load
-                if partner.load_key in self._overload.lag_expiries:
-                    load += self._overload.estimate_lag_level(partner.load_key)
+                if self._overload.lag_expiries:
+                    load += self._overload.estimate_lag_level(partner.peer.host)
                 if not load:
                     return partner
                 if load < least_load and not link.is_overdue():
@@ -88,9 +86,8 @@ class ReplicaSelector:
             if (link := endpoint.get_link(peer.name)) is None:
                 has_all_links = False
                 continue
-            load_key = get_load_key(peer, endpoint.local)
             is_leader = member.id == record.leader_id and peer.name != endpoint.local.name
-            partners.append(Partner(link, peer, (peer.name,), record, load_key, is_leader))
+            partners.append(Partner(link, peer, (peer.name,), record, is_leader))
         if has_all_links and partners:
             if len(self._cached_partners) > 2 * len(range_map.routes):  # Most are of old layouts.
                 self._cached_partners.clear()
@@ -104,7 +101,7 @@ class ReplicaSelector:
 
         def rank_member(member: Member) -> tuple[bool, bool, bool, bool, float]:
             peer, link = member.peer, endpoint.get_link(member.peer.name)
-            lag_level = self._overload.estimate_lag_level(get_load_key(peer, endpoint.local))
+            lag_level = self._overload.estimate_lag_level(peer.host)
             return (
                 endpoint.is_suspected(peer) or (link is not None and link.is_overdue()),
                 not record.load.is_healthy(member.id),

@@ -10,7 +10,6 @@ import asyncio
 import math
 
 from topicring.model.errors import OverloadedError
-from topicring.model.ring import PeerInfo
 from topicring.runtime.environment import Runtime
 
 # Levels fit the byte that a reply's header has for them. No peer reaches this one.
@@ -19,8 +18,10 @@ LEVEL_COUNT = 256
 # Requests trigger the samples, so an idle peer never wakes for them.
 REQUESTS_PER_SAMPLE = 16
 SAMPLE_INTERVAL = 0.025
-# While a peer with few requests sheds, its timer would otherwise cause many of its wake-ups.
-SPARSE_SAMPLE_INTERVAL = 0.05
+# While the lag lasts, a sample follows about this many requests, within these intervals. A fixed
+# rate would double the wake-ups of many small peers just when their host has no CPU for them.
+REQUESTS_PER_REPEATED_SAMPLE = 4
+MAX_SAMPLE_INTERVAL = 0.1
 TARGET_LAG = 0.012
 # Shedding starts once the loop has been late for this much longer than it has been on time.
 ONSET_DURATION = 0.55
@@ -46,23 +47,19 @@ MAX_LAG_LEVEL = 5
 LAG_LEVEL_LIFETIME = 15.0
 
 
-def get_load_key(peer: PeerInfo, local: PeerInfo) -> str:
-    """Return the name under which `local` remembers the lag of `peer`: that of a remote host."""
-    return peer.name if peer.host == local.host else peer.host
-
-
 class OverloadMonitor:
     def __init__(self, runtime: Runtime) -> None:
         self.shed_level = 0  # For the reads that enter at this peer.
         self.reported_level = 0  # For the reads that other peers send to it.
         # The nonzero levels of other peers by name, each with its time of receipt.
         self.reports: dict[str, tuple[int, float]] = {}
-        # By `get_load_key`, the time at which the last lag level is forgotten.
+        # By remote host, the time at which the last lag level is forgotten.
         self.lag_expiries: dict[str, float] = {}
         self._prune_time = -math.inf
         self._runtime = runtime
         self._request_count = 0  # Since the timer was last armed.
         self._due_time: float | None = None  # Of the sampling timer, if it is armed.
+        self._interval = SAMPLE_INTERVAL  # Of that timer.
         self._sample_time = -math.inf
         self.recent_lag = 0.0  # Like `loop_lag`, but it stays after the last sample.
         self._persistent_lag = 0.0
@@ -114,21 +111,24 @@ class OverloadMonitor:
             if lag > MAX_READ_LAG:
                 raise OverloadedError(f"the event loop lags by {1000 * lag:.0f} ms")
 
-    def record_report(self, name: str, load_key: str, level: int, now: float) -> None:
+    def record_report(self, name: str, host: str | None, level: int, now: float) -> None:
+        """`host` is None for this one, whose peers all wait for the same cores."""
         if level > MAX_LAG_LEVEL:
             self.reports[name] = level, now
         elif self.reports:
             self.reports.pop(name, None)
+        if host is None:
+            return
         if level:
-            self.lag_expiries[load_key] = now + min(level, MAX_LAG_LEVEL) * LAG_LEVEL_LIFETIME
+            self.lag_expiries[host] = now + min(level, MAX_LAG_LEVEL) * LAG_LEVEL_LIFETIME
         else:
-            self.lag_expiries.pop(load_key, None)
+            self.lag_expiries.pop(host, None)
         if now > self._prune_time:
             self._prune_time = now + LAG_LEVEL_LIFETIME
             self.lag_expiries = {key: time for key, time in self.lag_expiries.items() if time > now}
 
-    def estimate_lag_level(self, load_key: str) -> float:
-        if (expiry := self.lag_expiries.get(load_key)) is None:
+    def estimate_lag_level(self, host: str) -> float:
+        if (expiry := self.lag_expiries.get(host)) is None:
             return 0.0
         return max(expiry - self._runtime.get_time(), 0.0) / LAG_LEVEL_LIFETIME
 
@@ -149,10 +149,8 @@ class OverloadMonitor:
                 names.append(name)
         return names
 
-    def _arm_timer(self) -> None:
-        is_sparse = self.shed_level and self._request_count < REQUESTS_PER_SAMPLE
-        interval = SPARSE_SAMPLE_INTERVAL if is_sparse else SAMPLE_INTERVAL
-        self._request_count = 0
+    def _arm_timer(self, interval: float = SAMPLE_INTERVAL) -> None:
+        self._request_count, self._interval = 0, interval
         self._due_time = due_time = self._runtime.get_time() + interval
         asyncio.get_running_loop().call_later(interval, self._handle_timer, due_time)
 
@@ -160,21 +158,23 @@ class OverloadMonitor:
         self._due_time = None
         self._take_sample(due_time)
         if self._late_duration or self._persistent_lag > TARGET_LAG / 2:
-            self._arm_timer()
+            interval = self._interval * REQUESTS_PER_REPEATED_SAMPLE / max(self._request_count, 1)
+            self._arm_timer(min(max(interval, SAMPLE_INTERVAL), MAX_SAMPLE_INTERVAL))
 
     def _take_sample(self, due_time: float) -> None:
         now = self._runtime.get_time()
         if self._sample_time > max(due_time, now - SAMPLE_INTERVAL):
             return  # A request has just sampled this delay.
         lag = max(0.0, now - due_time)
-        duration = min(now - self._sample_time, SAMPLE_INTERVAL + lag, MAX_SAMPLE_DURATION)
+        duration = min(now - self._sample_time, self._interval + lag, MAX_SAMPLE_DURATION)
         late_duration = self._late_duration + (duration if lag > TARGET_LAG else -duration)
         self._late_duration = min(max(late_duration, 0.0), 2 * ONSET_DURATION)
         self._sample_time = now
         self.recent_lag += RECENT_WEIGHT * (lag - self.recent_lag)
         capped_lag = min(lag, MAX_SAMPLE_LAG)
-        self._persistent_lag += PERSISTENT_WEIGHT * (capped_lag - self._persistent_lag)
-        self._sustained_lag += PERSISTENT_WEIGHT * (min(lag, TARGET_LAG) - self._sustained_lag)
+        weight = PERSISTENT_WEIGHT * math.sqrt(self._interval / SAMPLE_INTERVAL)
+        self._persistent_lag += weight * (capped_lag - self._persistent_lag)
+        self._sustained_lag += weight * (min(lag, TARGET_LAG) - self._sustained_lag)
         share = 1.0
         if self._late_duration > ONSET_DURATION:
             share = compute_admitted_share(self._persistent_lag, self.recent_lag)

@@ -14,7 +14,7 @@ from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo, RingId
 from topicring.protocol.method import Method, NoReplyError
 from topicring.runtime.environment import Runtime
-from topicring.runtime.overload import OverloadMonitor, get_load_key
+from topicring.runtime.overload import MAX_LAG_LEVEL, OverloadMonitor
 from topicring.transport import frames
 from topicring.transport.calls import (
     IDS_PER_LINK,
@@ -85,7 +85,6 @@ class Link:
         "_highest_request_id",
         "_last_call_id",
         "_late_since",
-        "_load_key",
         "_missing_requests",
         "_overload",
         "_owner",
@@ -94,6 +93,7 @@ class Link:
         "_ping_sequence",
         "_ping_waiters",
         "_probe_timer",
+        "_remote_host",
         "_silence",
         "_unanswered_count",
         "_unanswered_since",
@@ -129,7 +129,7 @@ class Link:
         self._call_table = owner.call_table
         self._dispatcher = owner.dispatcher
         self._overload = owner.overload
-        self._load_key = get_load_key(peer, owner.local)
+        self._remote_host = None if peer.host == owner.local.host else peer.host
         self._connection = connection
         self.health = health
         self._get_time = owner.runtime.get_time
@@ -231,8 +231,10 @@ class Link:
                 self._dispatcher.handle_request(self, number, argument, frame[HEADER_BYTES:])
             elif kind == REPLY or kind == ERROR:  # noqa: SIM109 (a tuple would be built each time)
                 overload = self._overload
-                if number or overload.lag_expiries or overload.reports:
-                    overload.record_report(self.peer.name, self._load_key, number, get_time())
+                host = self._remote_host
+                has_lag = host is not None and (number or overload.lag_expiries)
+                if has_lag or number > MAX_LAG_LEVEL or overload.reports:
+                    overload.record_report(self.peer.name, host, number, get_time())
                 self._handle_reply(kind, argument, frame[HEADER_BYTES:])
             elif kind == MESSAGE:
                 self.used_at = get_time()
