@@ -32,10 +32,12 @@ RNG = np.random.default_rng(0)
 VECTORS = RNG.random((10_000, 16), np.float32)
 SOURCES = [f"https://data.example/{row}" for row in range(len(VECTORS))]
 HITS = [(RNG.random(), RNG.bytes(48), encode_payload("alice", source)) for source in SOURCES[:20]]
+FANOUT = SimpleNamespace(attempts=[])
 
 
 def answer_query(query, timeout, ticket, callback):
     callback(QueryAnswer(HITS, [], 6, 2, []))
+    return FANOUT
 
 
 async def accept_batch(batch, *_):

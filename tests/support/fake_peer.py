@@ -17,6 +17,7 @@ from topicring.coordinator.deletions import DeletionCheck
 from topicring.coordinator.search import QueryAnswer
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, KEY_SPACE_END, Interval
 from topicring.gossip.range_map import RangeMap
+from topicring.health.survey import Survey
 from topicring.model.batch import DescriptorBatch, build_batch, compute_payload_digests
 from topicring.model.descriptor import MAX_METADATA_BYTES, VERSION_5_METADATA_BYTES
 from topicring.model.errors import UnavailableError
@@ -103,6 +104,7 @@ class FakeCoordinator:
             callback(result)
 
         self.tasks.spawn(run_query())
+        return SimpleNamespace(attempts=[])
 
     async def query_many(self, queries, timeout, ticket):
         return [await self.query(query, timeout, ticket, True) for query in queries]
@@ -225,7 +227,8 @@ class FakePeer:
         self.unready_reason = None
         self.leaderless_ids = set()
         self.traffic = Traffic()
-        self.endpoint = SimpleNamespace(get_connected_peers=list)
+        self.endpoint = SimpleNamespace(get_connected_peers=list, local=create_peer_info(0))
+        self.roster_entries, self.silent_ids, self.surveyor = [], set(), self
         self.membership = SimpleNamespace(replica=None)
         self.set_records([create_record(0, KEY_SPACE)])
         build_batch(manifest, "alice", [[1] * manifest.dimensions], ["load-kernels"])
@@ -234,7 +237,13 @@ class FakePeer:
         range_map = RangeMap()
         for record in records:
             range_map.merge_record(record)
-        self.gossip = SimpleNamespace(range_map=range_map, has_shared_sets=True)
+        roster = SimpleNamespace(list_entries=lambda: self.roster_entries)
+        self.gossip = SimpleNamespace(
+            range_map=range_map, has_shared_sets=True, roster=roster, is_gateway=False
+        )
+
+    async def survey_ring(self):
+        return Survey(self.runtime.get_wall_time(), self.silent_ids)
 
     def apply_logged_members(self, record):
         return record

@@ -27,6 +27,7 @@ _COMMANDS = {
     "restore": "restore:run_restore",
     "publishers": "publishers:show_publishers",
     "status": "status:show_status",
+    "peers": "peers:show_peers",
     "cluster": "cluster:manage_cluster",
     "serve": "serve:serve_peer",
     "doctor": "doctor:diagnose_peer",

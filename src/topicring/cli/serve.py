@@ -20,7 +20,7 @@ from topicring.cli.operator_options import (
 from topicring.model.read_policy import DEFAULT_READ_POLICY, RadiusPrediction, ReadPolicy
 from topicring.model.worker_names import MAX_WORKER_COUNT
 from topicring.server.pid_file import hold_pid_file
-from topicring.server.settings import ProcessSettings
+from topicring.server.settings import DEFAULT_SLOW_REQUEST_MS, ProcessSettings
 
 _SIZE_PATTERN = re.compile(r"(\d{1,15}(?:\.\d{1,9})?) ?(?:([KMGT])(I?))?(B?)", re.ASCII)
 _MIN_SIZE = 16 << 20
@@ -202,6 +202,13 @@ def _parse_worker_count(text: str) -> int | None:
     help="Limit copies of ranges in each direction, such as 5M (bytes a second) or 40Mbit.",
 )
 @click.option("--pid-file", type=OUTPUT_FILE, help="Holds the pid; locked while the peer runs.")
+@click.option(
+    "--slow-request-ms",
+    type=click.IntRange(0, 10**9),
+    default=DEFAULT_SLOW_REQUEST_MS,
+    metavar="N",
+    help="Log the ranges, peers and times of a request that takes longer.",
+)
 @click.option(
     "--log-level",
     type=click.Choice(["debug", "info", "warning", "error"]),

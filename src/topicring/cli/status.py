@@ -5,12 +5,14 @@ from datetime import UTC, datetime
 
 import click
 import msgspec
+from msgspec.structs import replace
 
 from topicring.cli.options import add_client_options
 from topicring.cli.terminal import format_range, print_json, print_line, print_table
 from topicring.client.sync_client import Client
 from topicring.curve.interval import KEY_SPACE_START
-from topicring.model.api import Ring, RingRange, Status, WorkerStatus
+from topicring.model.api import PeerList, PeerState, Ring, RingRange, Status, WorkerStatus
+from topicring.model.errors import ErrorReason, TopicringError
 from topicring.model.ring import COPY_COUNT
 
 _MAX_PRINTED_REFUSALS = 10
@@ -49,12 +51,15 @@ def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: 
     """
     if safe_to_stop and len(client.urls) != 1:
         raise click.UsageError("--safe-to-stop needs exactly one --url: that of the peer to stop")
-    peer, ring = client.get_status(), client.get_ring()
-    summary = summarize_ring(ring, is_member=peer.group_id is not None)
+    peer_list = _fetch_peers(client)
+    peer, ring = client.get_status(), mark_silent_ranges(client.get_ring(), peer_list)
+    is_member = peer.group_id is not None
+    summary = summarize_ring(ring, is_member)
     unsafe_reason = find_unsafe_reason(peer, ring)
     if as_json:
         stop_check = {"safe_to_stop": unsafe_reason is None, "unsafe_reason": unsafe_reason}
-        print_json({"peer": peer, "summary": summary, "ring": ring, **stop_check})
+        lost_names = {"down_peers": _list_names(peer_list, "down")}
+        print_json({"peer": peer, "summary": summary, "ring": ring, **stop_check, **lost_names})
     elif safe_to_stop:
         print_line(
             f"{peer.name} is NOT safe to stop: {unsafe_reason}"
@@ -62,7 +67,7 @@ def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: 
             else f"{peer.name} is safe to stop"
         )
     else:
-        _print_summary(peer, ring, summary)
+        _print_summary(peer, ring, summary, peer_list)
         _print_workers(peer)
         _print_ranges([entry for entry in ring.ranges if show_ranges or _list_conditions(entry)])
         if peer.refused_links:
@@ -71,18 +76,43 @@ def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: 
             _print_dispute_hint()
         elif summary.leaderless_count and peer.may_be_cut_off:
             _print_partition_hint()
-        elif summary.leaderless_count:
+        elif any(entry.leaderless for entry in ring.ranges) or _count_gaps(ring, is_member):
             _print_recovery_hint()
     if safe_to_stop and unsafe_reason:
         raise click.exceptions.Exit(1)
 
 
+def _fetch_peers(client: Client) -> PeerList:
+    try:
+        return client.get_peers()
+    except TopicringError as error:
+        if error.reason != ErrorReason.UNKNOWN_PATH:
+            raise
+        return PeerList([], [])  # The peer runs release 0.5.0.
+
+
+def _list_names(peer_list: PeerList, state: PeerState) -> list[str]:
+    """Return the most recently seen first."""
+    peers = [peer for peer in peer_list.peers if peer.state == state]
+    return [peer.name for peer in sorted(peers, key=lambda peer: -(peer.last_seen or 0))]
+
+
+def mark_silent_ranges(ring: Ring, peer_list: PeerList) -> Ring:
+    """A range without a leader cannot update its record, which therefore looks healthy."""
+    ranges = [
+        replace(entry, leader=None, healthy_voters=[], under_replicated=True)
+        if entry.group in peer_list.silent_groups
+        else entry
+        for entry in ring.ranges
+    ]
+    return replace(ring, ranges=ranges)
+
+
 def summarize_ring(ring: Ring, is_member: bool = False) -> RingSummary:
-    """An empty map is a gap only if the peer `is_member` of a group, and so not joining."""
     ranges = ring.ranges
     counts = [entry.descriptor_count for entry in ranges]
     total = sum(counts)
-    gap_count = _count_gaps(ring) if ranges or is_member else 0
+    gap_count = _count_gaps(ring, is_member)
     return RingSummary(
         range_count=len(ranges) + gap_count,
         peer_count=len({name for entry in ranges for name in entry.voters + entry.learners}),
@@ -90,16 +120,19 @@ def summarize_ring(ring: Ring, is_member: bool = False) -> RingSummary:
         largest_to_mean=max(counts) * len(counts) / total if total else 1.0,
         outside_bounds_share=sum(entry.outside_bounds_count for entry in ranges) / max(total, 1),
         under_replicated_count=sum(entry.under_replicated for entry in ranges) + gap_count,
-        leaderless_count=sum(entry.leaderless for entry in ranges) + gap_count,
+        leaderless_count=sum(entry.leader is None for entry in ranges) + gap_count,
         handoff_count=len({entry.handoff.range for entry in ranges if entry.handoff}),
         query_rate=sum(entry.query_rate for entry in ranges),
         write_rate=sum(entry.write_rate for entry in ranges),
     )
 
 
-def _count_gaps(ring: Ring) -> int:
-    """Each stands for at least one range of which no running peer has a record."""
-    if ring.complete:
+def _count_gaps(ring: Ring, is_member: bool) -> int:
+    """Each stands for at least one range of which no running peer has a record.
+
+    An empty map is a gap only if the peer `is_member` of a group, and so not joining.
+    """
+    if ring.complete or not (ring.ranges or is_member):
         return 0
     ends = [KEY_SPACE_START.hex(), *(entry.end for entry in ring.ranges)]
     starts = [*(entry.start for entry in ring.ranges), None]
@@ -147,7 +180,7 @@ def _find_worker_unsafe_reason(peer: WorkerStatus, ring: Ring) -> str | None:
     return None
 
 
-def _print_summary(peer: Status, ring: Ring, summary: RingSummary) -> None:
+def _print_summary(peer: Status, ring: Ring, summary: RingSummary, peer_list: PeerList) -> None:
     position = f" of {format_range(peer.range.start, peer.range.end)}" if peer.range else ""
     readiness = "ready" if peer.ready else f"not ready: {peer.unready_reason}"
     for label, value in {
@@ -156,6 +189,7 @@ def _print_summary(peer: Status, ring: Ring, summary: RingSummary) -> None:
         **_describe_certificates(peer),
         "Ranges": f"{summary.range_count:,}{'' if ring.complete else ' (the map has gaps)'}",
         "Peers": f"{summary.peer_count:,}",
+        **_describe_peer_states(peer_list),
         **_describe_versions(peer, ring),
         "Descriptors": _describe_counts(peer, ring, summary),
         "Balance": f"the largest range holds {summary.largest_to_mean:.2f} times the mean",
@@ -298,8 +332,16 @@ def _describe_versions(peer: Status, ring: Ring) -> dict[str, str]:
     return descriptions
 
 
+def _describe_peer_states(peer_list: PeerList) -> dict[str, str]:
+    return {
+        state.capitalize(): _join_peer_names(names)
+        for state in ("down", "impaired")
+        if (names := _list_names(peer_list, state))
+    }
+
+
 def _join_peer_names(names: list[str]) -> str:
-    remainder = ", and more: see --json" if len(names) > _MAX_PRINTED_PEERS else ""
+    remainder = ", and more: see `topicring peers`" if len(names) > _MAX_PRINTED_PEERS else ""
     return ", ".join(names[:_MAX_PRINTED_PEERS]) + remainder
 
 

@@ -98,6 +98,7 @@ class AsyncClient(BaseClient):
     count_descriptors = _wrap_procedure(Client.count_descriptors)
     check_deletions = _wrap_procedure(Client.check_deletions)
     get_ring = _wrap_procedure(Client.get_ring)
+    get_peers = _wrap_procedure(Client.get_peers)
     get_exchange = _wrap_procedure(Client.get_exchange)
     get_status = _wrap_procedure(Client.get_status)
 

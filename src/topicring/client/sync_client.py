@@ -358,6 +358,11 @@ class Client(BaseClient):
         return procedures.get_resource(self._session, "/v1/ring", api.Ring, timeout)
 
     @_wrap_procedure
+    def get_peers(self, *, timeout: float | None = None) -> Procedure[api.PeerList]:
+        """Return the ring's peers with their states, also those lost in the last 30 days."""
+        return procedures.get_resource(self._session, "/v1/peers", api.PeerList, timeout)
+
+    @_wrap_procedure
     def get_exchange(self, *, timeout: float | None = None) -> Procedure[api.Exchange]:
         """Return the exchange's manifest."""
         return procedures.get_resource(self._session, "/v1/exchange", api.Exchange, timeout)

@@ -16,6 +16,7 @@ import msgspec
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.failover import Failover, Subrequest
 from topicring.coordinator.leases import LeaseVerifier
+from topicring.coordinator.trace import trace_calls
 from topicring.curve.interval import Interval
 from topicring.model.clocks import LeaseMode
 from topicring.model.errors import OverloadedError, TopicringError
@@ -121,7 +122,7 @@ class Fanout(Generic[Request, Reply]):
         # An overloaded range ends the read, unless this removes it from the plan.
         self.on_refusal: Callable[[Interval, OverloadedError], None] | None = None
         self.on_close: Callable[[], None] | None = None
-        self.attempts: list[Attempt] | None = None  # Set it to a list to collect them.
+        self.attempts: list[Attempt] = []
         self.contacted_names: set[str] = set()
         self.round_count = 0  # The longest chain of sequential batches that has a result.
         self._context = context
@@ -339,8 +340,7 @@ class Fanout(Generic[Request, Reply]):
             expected_at = now + self._hedge_delay.seconds - self._hedge_delay.margin
             self._ensure_verifier().expect_reading(peer, record.members, expected_at)
         attempt = Attempt(subrequest, interval, subrequest.round_number, peer, record, now)
-        if self.attempts is not None:
-            self.attempts.append(attempt)
+        self.attempts.append(attempt)
         method, callback = plan.method, self._handle_result
         if timeout < MIN_CALL_TIMEOUT:
             timeout = MIN_CALL_TIMEOUT
@@ -464,5 +464,6 @@ async def run_read(
 ) -> Result:
     """Wait for the read that `start_read(callback)` starts. Cancellation closes it."""
     future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
-    with contextlib.closing(start_read(lambda outcome: resolve_future(future, outcome))):
+    with contextlib.closing(start_read(lambda outcome: resolve_future(future, outcome))) as fanout:
+        trace_calls(fanout.attempts)
         return await future

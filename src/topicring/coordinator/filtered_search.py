@@ -101,7 +101,6 @@ class FilteredSearchPlan(SearchPlan):
         is_long = bool(self.query.facets)
         delay = context.batch_hedge_delay if is_long else context.filtered_search_hedge_delay
         self._fanout = fanout = Fanout(context, self, delay, timeout)
-        fanout.attempts = [] if self.query.is_explained else None
         self._claim.resume_search, fanout.on_close = fanout.resume_plan, self._release_claim
         return fanout.start(self._finish_search)
 

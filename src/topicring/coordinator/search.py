@@ -101,7 +101,6 @@ class SearchPlan(Coverage):
         if not delay.durations and context.landmarks.round_trip:
             delay.record_call(context.landmarks.round_trip)  # Or every first call is hedged.
         self._fanout = fanout = Fanout(context, self, delay, timeout)
-        fanout.attempts = [] if self.query.is_explained else None
         return fanout.start(self._finish_search)
 
     def find_needed(self) -> list[Interval]:
@@ -187,7 +186,8 @@ class SearchPlan(Coverage):
             if error := self.find_error(busy, fanout.last_failure):
                 callback(error)
                 return
-        peer_count, attempts = len(fanout.contacted_names), fanout.attempts or ()
+        peer_count = len(fanout.contacted_names)
+        attempts = fanout.attempts if self.query.is_explained else ()
         callback(self.build_answer(not outcome, peer_count, fanout.round_count, attempts))
 
     def _find_missing(self, max_ranges: int | None = None) -> list[Interval]:

@@ -18,6 +18,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
 from topicring.coordinator.leader_locator import LeaderLocator
 from topicring.coordinator.source_markers import find_withdrawn_keys
+from topicring.coordinator.trace import WriteCall, trace_calls
 from topicring.curve.interval import KEY_BYTES, Interval, increment_key
 from topicring.gossip.range_map import Route
 from topicring.model.batch import DescriptorBatch
@@ -316,9 +317,11 @@ class _SpanWrite:
         self._leader_clock_offset: float | None = None
         self._error_type: type[TopicringError] = UnavailableError
         self._failure = _UNSENT_MESSAGE
+        self._calls: list[WriteCall] = []
 
     async def run(self) -> None:
         context = self._context
+        trace_calls(self._calls)
         retry_count, backoff = 0, 0.0
         while context.runtime.get_time() < self._write.last_attempt_time:
             if len(self._rows) > 1 and len(spans := self._split_by_route()) > 1:
@@ -410,6 +413,9 @@ class _SpanWrite:
             entry_peer=self._context.endpoint.local.name,
         )
         method, request = build_write_call(authorized, peer)
+        get_time = self._context.get_time
+        traced = WriteCall(record.interval, len(self._calls) + 1, peer, get_time())
+        self._calls.append(traced)
         try:
             call = self._context.endpoint.call(
                 peer, method, request, timeout, request.hold_duration
@@ -422,12 +428,16 @@ class _SpanWrite:
                 )
                 return True
         except TopicringError as error:
+            traced.failure = error.code
             self._record_failure(peer, error)
             # A retry would have less time, and would send the rows again to a congested leader.
             is_refused = str(error) == CONGESTION_MESSAGE and not self._may_be_written
             if is_final := is_refused or isinstance(error, _FINAL_REFUSALS):
                 self._fail_rows()
             return is_final
+        finally:
+            traced.duration = get_time() - traced.send_time
+        traced.failure = "deadline" if isinstance(reply, DeadlinePassed) else "redirect"
         if isinstance(reply, DeadlinePassed):
             self._leader_clock_offset = reply.wall_time - _get_wall_time(self._context)
             self._locator.record_redirect(peer, peer)

@@ -11,6 +11,7 @@ from topicring.gossip.pacing import SMALL_RING_RANGE_COUNT, PublicationPacer
 from topicring.gossip.partners import Partners
 from topicring.gossip.protocol import CALL_TIMEOUT, GossipProtocol
 from topicring.gossip.range_map import RangeMap
+from topicring.gossip.roster import Roster
 from topicring.gossip.store import GossipStore, SetMerger
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord
@@ -56,7 +57,10 @@ class Gossip:
         self._store = GossipStore(disk)
         endpoint.on_revocation = self._store.mark_revoked
         self._partners = Partners(runtime, endpoint, self.range_map)
-        self._protocol = GossipProtocol(endpoint, self.range_map, self._store, self._partners)
+        self.roster = Roster(runtime, endpoint, disk, self.range_map)
+        self._protocol = GossipProtocol(
+            endpoint, self.range_map, self._store, self._partners, self.roster
+        )
         self._tasks = TaskSet()
         self._changed = Signal()
         self._round_interval = MIN_ROUND_INTERVAL
@@ -85,6 +89,7 @@ class Gossip:
 
     async def start(self) -> None:
         await self._store.load_state(self._endpoint.ring_id)
+        await self.roster.load_state()
         self._endpoint.add_replaced_ring_ids(self._store.replaced_ring_ids)
         self._endpoint.on_replacement = self._handle_replacement
         if self._store.is_revoked:
@@ -99,6 +104,7 @@ class Gossip:
     async def close(self) -> None:
         await self._tasks.close()
         await self._protocol.close()
+        await self.roster.close()
 
     def set_local_group(self, group_id: GroupId | None, members: Sequence[Member]) -> None:
         if group_id != self._partners.group_id:
@@ -216,6 +222,7 @@ class Gossip:
         rng = self._runtime.rng
         partner = self._partners.choose_partner()
         if partner is not None and await self._protocol.reconcile_with(partner):
+            self.roster.record_round(partner, self.is_gateway)
             if self._may_be_isolated():
                 # About one member of each group dials in each round, and tells the others.
                 probability = 1 / max(1, len(self._partners.members))

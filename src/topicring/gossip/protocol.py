@@ -11,6 +11,7 @@ from topicring.gossip.broadcast import Outbox
 from topicring.gossip.changes import is_significant_change, is_structural_change
 from topicring.gossip.partners import Partners
 from topicring.gossip.range_map import RangeMap
+from topicring.gossip.roster import Roster
 from topicring.gossip.store import GossipStore
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
@@ -22,6 +23,7 @@ from topicring.protocol.gossip_messages import (
     Difference,
     Digest,
     FetchRequest,
+    RosterEntry,
     SharedItem,
     compute_fingerprint,
     decode_update,
@@ -43,7 +45,12 @@ MAX_CONCURRENT_FETCHES = 8
 
 class GossipProtocol:
     def __init__(
-        self, endpoint: Endpoint, range_map: RangeMap, store: GossipStore, partners: Partners
+        self,
+        endpoint: Endpoint,
+        range_map: RangeMap,
+        store: GossipStore,
+        partners: Partners,
+        roster: Roster,
     ) -> None:
         # The last peer of a ring that addressed this one while it had no ring id.
         self.last_announcer: PeerInfo | None = None
@@ -52,6 +59,8 @@ class GossipProtocol:
         self._range_map = range_map
         self._store = store
         self._partners = partners
+        self._roster = roster
+        roster.announce_entries = self._announce_roster_entries
         self._tasks = TaskSet()
         self._urgent_outboxes = (
             Outbox(endpoint, partners.get_leader_peers, LEADER_BATCH_INTERVAL, is_urgent=True),
@@ -127,6 +136,10 @@ class GossipProtocol:
             member.peer for member in members if member.is_voter and member.peer.name != own_name
         ]
 
+    def _announce_roster_entries(self, entries: list[RosterEntry]) -> None:
+        for outbox in self._urgent_outboxes:
+            outbox.add_roster_entries(entries)
+
     def _get_fingerprints(self) -> dict[bytes, RangeRecord]:
         if self._fingerprints_revision != self._range_map.revision:
             self._fingerprints_revision = self._range_map.revision
@@ -144,6 +157,10 @@ class GossipProtocol:
         """Return the groups whose update is new but cannot be decoded from the local record."""
         if (added := self._store.merge_items(announcement.items)) and self._partners.is_leader:
             self.announce_items(added)
+        if announcement.roster_entries:
+            entries = self._roster.merge_entries(announcement.roster_entries)
+            if self._partners.is_leader:
+                self._announce_roster_entries(entries)
         missing_ids = []
         for update in announcement.updates:
             known = self._range_map.get_record(update.group_id)

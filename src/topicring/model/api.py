@@ -378,6 +378,34 @@ class Ring(Struct, frozen=True):
     unsupported_peers: list[str] = []  # Those of a release that this peer cannot link to.
 
 
+PeerState = Literal["up", "impaired", "down", "left"]
+
+
+class RingPeer(Struct, frozen=True, gc=False):
+    """`last_seen` is in Unix seconds, and `version` is the release. `cause` is for `impaired`."""
+
+    name: str
+    institution: str
+    state: PeerState
+    last_seen: int | None
+    version: str | None
+    protocol_version: int
+    region: str
+    role: str | None
+    group: str | None
+    cause: str | None
+
+
+class PeerList(Struct, frozen=True):
+    """The peers, also those lost in the last 30 days.
+
+    No member of the `silent_groups` has confirmed a leader when it was just asked.
+    """
+
+    peers: list[RingPeer]
+    silent_groups: list[str]
+
+
 class Exchange(Struct, frozen=True):
     """The manifest that every peer of the exchange shares."""
 

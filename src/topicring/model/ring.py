@@ -49,6 +49,7 @@ class PeerInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # What the peer can give to a range, as of its start. See model/capacity.py.
     memory_level: int = UNKNOWN_LEVEL
     disk_level: int = UNKNOWN_LEVEL
+    release: str = ""  # Only for display. Empty up to release 0.5.0.
 
     @property
     def is_command(self) -> bool:

@@ -1,5 +1,7 @@
 """The gossip protocol's messages, and the delta encoding of range records."""
 
+import enum
+
 import msgspec
 import xxhash
 
@@ -31,11 +33,25 @@ class SharedItem(msgspec.Struct, frozen=True, array_like=True, gc=False):
     value: bytes
 
 
+class Presence(enum.IntEnum):
+    UP = 0  # As a gateway.
+    DOWN = 1
+    LEFT = 2
+
+
+class RosterEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    peer: PeerInfo
+    presence: Presence
+    last_seen: float  # Unix seconds.
+    reporter: str = ""  # The member that the peer itself has told. Empty if a map has shown it.
+
+
 class Announcement(msgspec.Struct, array_like=True, gc=False):
     updates: list[Update]
     items: list[SharedItem]
     is_urgent: bool  # A leader forwards urgent updates even if they look insignificant to it.
     origin: PeerInfo  # Has the whole records.
+    roster_entries: tuple[RosterEntry, ...] = ()
 
 
 class Digest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
@@ -61,6 +77,9 @@ COMPARE: Method[Digest, Difference] = Method(41, Digest, Difference, may_forward
 FETCH: Method[FetchRequest, list[RangeRecord]] = Method(
     42, FetchRequest, list[RangeRecord], may_forward=True
 )
+# These two need protocol version 6.
+GET_ROSTER: Method[None, list[RosterEntry]] = Method(253, None, list[RosterEntry], may_forward=True)
+REPORT_PRESENCE: Method[Presence, bool] = Method(254, Presence, bool)
 
 
 def compute_fingerprint(record: RangeRecord) -> bytes:

@@ -21,6 +21,7 @@ from topicring.model.errors import ERROR_CODES
 from topicring.runtime.overload import LEVEL_COUNT
 from topicring.runtime.release import RELEASE_VERSION
 from topicring.server.peer import Peer
+from topicring.server.peer_list import count_down_peers
 from topicring.server.views import describe_ring
 from topicring.transport.network import Traffic
 
@@ -185,6 +186,7 @@ class Metrics:
                 monitor.shed_level / LEVEL_COUNT,
             ),
             ("ring_complete", "1 if this peer knows an owner for every id.", ring.complete),
+            ("ring_down_peers", "Peers lost in the last 30 days.", count_down_peers(self._peer)),
             ("ring_ranges", "Ranges in this peer's map.", len(ranges)),
             (
                 "ring_descriptors",

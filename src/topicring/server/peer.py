@@ -9,6 +9,7 @@ from topicring.coordinator.coordinator import Coordinator
 from topicring.gossip.gossip import Gossip
 from topicring.health.liveness import find_leaderless_ids
 from topicring.health.member_status import describe_election_obstacle
+from topicring.health.survey import Surveyor
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.membership.reservation import FounderReservation
 from topicring.membership.service import MembershipService
@@ -102,6 +103,8 @@ class Peer:
         self._cleaner = QuarantineCleaner(self._context, self.gossip, self.membership)
         self._lost_copies = LostCopyMonitor(self._context, self.gossip, self.membership)
         self.doctor = Doctor(self._context, self.membership, self.get_status)
+        self.gossip.roster.find_leaderless_ids = self.find_leaderless_ids
+        self.surveyor = Surveyor(runtime, endpoint, self.gossip)
         HandoffService(self._context, replicas, self.membership.fences.covers_handoff)
         RecoveryService(self._context, self.gossip.range_map, self.membership)
         FounderReservation(runtime, endpoint, seeds)
@@ -133,6 +136,7 @@ class Peer:
     async def leave(self) -> None:
         """Leave the exchange permanently. Call `stop` afterwards."""
         await self.membership.leave()
+        self.gossip.roster.report_departure()
 
     async def wait_for_fatal_error(self) -> TopicringError:
         return await self.membership.wait_for_fatal_error()

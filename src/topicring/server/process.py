@@ -25,6 +25,7 @@ from topicring.runtime.diagnostics import format_bytes
 from topicring.runtime.environment import SystemRuntime
 from topicring.runtime.host import read_boot_id
 from topicring.runtime.proxies import ProxySettings
+from topicring.runtime.release import RELEASE_VERSION
 from topicring.runtime.tasks import TaskSet
 from topicring.server.capacity import add_capacity
 from topicring.server.control import CommandHandler, ControlServer
@@ -259,6 +260,7 @@ class _PeerProcess:
             settings.trusted_proxies,
             settings.cors_origins,
             self._worker,
+            settings.slow_request_ms,
         )
         control_server = self._create_control_server(peer, disk, verifier, http_server.inspection)
         await control_server.start()
@@ -318,6 +320,7 @@ class _PeerProcess:
             read_boot_id()[:_BOOT_ID_PREFIX_LENGTH],
             settings.avoids_voting,
             is_gateway=settings.is_gateway,
+            release=RELEASE_VERSION,
             max_bandwidth=settings.max_bandwidth or 0,
             local_address="" if local_address == address else local_address,
         )

@@ -10,6 +10,7 @@ from topicring.model.read_policy import ReadPolicy
 from topicring.transport.address import parse_address
 
 ANY_ORIGIN = "*"
+DEFAULT_SLOW_REQUEST_MS = 500
 
 _ORIGIN_PATTERN = re.compile(r"(https?)://([a-z0-9._-]+|\[[0-9a-f:]+\])(?::(\d{1,5}))?/?", re.ASCII)
 _DEFAULT_PORTS = {"http": 80, "https": 443}
@@ -40,6 +41,7 @@ class ProcessSettings:
     max_memory_bytes: int | None = None
     max_disk_bytes: int | None = None
     max_bandwidth: int | None = None  # In bytes a second.
+    slow_request_ms: int = DEFAULT_SLOW_REQUEST_MS
 
     def __post_init__(self) -> None:
         if is_wildcard_host(parse_address(self.advertised_address)[0]):

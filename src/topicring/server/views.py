@@ -68,8 +68,8 @@ def describe_status(peer: Peer, pss_bytes: int | None, mean_fanout: float | None
         region=status.peer.region,
         ready=status.unready_reason is None,
         unready_reason=status.unready_reason,
-        ring_id=None if status.ring_id is None else _format_id(status.ring_id),
-        group_id=None if status.group_id is None else _format_id(status.group_id),
+        ring_id=None if status.ring_id is None else format_id(status.ring_id),
+        group_id=None if status.group_id is None else format_id(status.group_id),
         generation=status.generation,
         term=status.term,
         applied_index=status.applied_index,
@@ -132,7 +132,7 @@ def _describe_range(
         unreachable, impairments = awaited_names, {}
     handoff = None
     if (summary := load.handoff) is not None:
-        partner = _format_id(summary.partner_id)
+        partner = format_id(summary.partner_id)
         handoff = api.Handoff(summary.role, partner, api.describe_interval(summary.interval))
     key_range = api.describe_interval(interval)
     return api.RingRange(
@@ -143,7 +143,7 @@ def _describe_range(
         leader=leader,
         voters=[voter.peer.name for voter in voters],
         learners=[member.peer.name for member in members if not member.is_voter],
-        group=_format_id(record.group_id),
+        group=format_id(record.group_id),
         query_rate=load.query_rate,
         write_rate=load.write_rate,
         outside_bounds_count=load.outside_bounds_count,
@@ -163,6 +163,6 @@ def _describe_range(
     )
 
 
-def _format_id(value: int) -> str:
+def format_id(value: int) -> str:
     """Return a 63-bit id as text, because JavaScript would round it as a number."""
     return f"{value:016x}"

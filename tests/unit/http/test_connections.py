@@ -10,6 +10,7 @@ import re
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -258,8 +259,11 @@ def test_large_batch_behind_pipelined_queries_gets_back_pressure(server, open_so
 
 
 def test_pipelined_queries_that_finish_at_once_are_answered(server, open_socket, monkeypatch):
-    answer = QueryAnswer([], [], 1, 1, [])
-    monkeypatch.setattr(server.coordinator, "start_query", lambda *args: args[-1](answer))
+    def start_query(query, timeout, ticket, callback):
+        callback(QueryAnswer([], [], 1, 1, []))
+        return SimpleNamespace(attempts=[])
+
+    monkeypatch.setattr(server.coordinator, "start_query", start_query)
     assert_pipeline_is_answered(open_socket(), build_query_request() * 2000, 2000)
 
 

@@ -16,6 +16,7 @@ from topicring.server.http.responses import NO_STORE, Response, encode_json
 from topicring.server.http.routing import Operation, RoutedRequest
 from topicring.server.metrics import CONTENT_TYPE, ExportedFamily, Metrics, render_worker_text
 from topicring.server.peer import Peer
+from topicring.server.peer_list import describe_peers
 from topicring.server.supervisor.worker import Worker
 from topicring.server.views import describe_ring, describe_status
 
@@ -72,6 +73,7 @@ class InspectionHandlers:
     def list_operations(self) -> list[Operation]:
         return [
             Operation("ring", "GET", "/v1/ring", self._get_ring, "local", api.Ring),
+            Operation("peers", "GET", "/v1/peers", self._get_peers, "local", api.PeerList),
             Operation("exchange", "GET", "/v1/exchange", self._get_exchange, "local", api.Exchange),
             Operation(
                 "status",
@@ -90,6 +92,11 @@ class InspectionHandlers:
     async def _get_ring(self, call: RoutedRequest) -> Response:
         """Return this peer's map of the ring."""
         return Response(encode_json(describe_ring(self._peer)))
+
+    async def _get_peers(self, call: RoutedRequest) -> Response:
+        """Return every peer of the ring with its state, also the lost ones."""
+        survey = await self._peer.surveyor.survey_ring()
+        return Response(encode_json(describe_peers(self._peer, survey)))
 
     async def _get_exchange(self, call: RoutedRequest) -> Response:
         """Return the exchange's manifest."""

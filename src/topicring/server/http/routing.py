@@ -1,6 +1,6 @@
 """The description of an operation, which both the router and /openapi.json are built from."""
 
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal
 
@@ -8,6 +8,7 @@ import msgspec
 
 from topicring.coordinator.admission import Demand
 from topicring.coordinator.fair_queue import Ticket
+from topicring.coordinator.trace import TracedCall
 from topicring.model.api import MAX_ITEM_BYTES
 from topicring.runtime.environment import Runtime
 from topicring.server.http.bodies import Body
@@ -43,6 +44,7 @@ class RoutedRequest(msgspec.Struct, gc=False):
     ticket: Ticket | None = None
     decoded_body: Any = None  # Set if `Operation.decode_body` has decoded it.
     is_plain: bool = False  # It found only the fields that every request has.
+    peer_calls: Sequence[TracedCall] = ()  # For the log of slow requests.
 
     def is_abandoned(self) -> bool:
         return has_client_closed(self.connection.transport)

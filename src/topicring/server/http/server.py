@@ -7,6 +7,7 @@ import logging
 from collections.abc import Sequence
 from ssl import SSLContext
 
+from topicring.coordinator.trace import Trace
 from topicring.model import error_texts
 from topicring.model.api import (
     DEFAULT_READ_TIMEOUT,
@@ -47,10 +48,12 @@ from topicring.server.http.parsing import Request
 from topicring.server.http.reads import ReadHandlers
 from topicring.server.http.responses import Response, build_error_response, encode_json
 from topicring.server.http.routing import Operation, RoutedRequest, Router
+from topicring.server.http.slow_requests import SlowRequestLog
 from topicring.server.http.tcp_state import measure_receive_age
 from topicring.server.http.writes import WriteHandlers
 from topicring.server.metrics import Metrics
 from topicring.server.peer import Peer
+from topicring.server.settings import DEFAULT_SLOW_REQUEST_MS
 from topicring.server.supervisor.worker import Worker
 from topicring.transport.address import parse_address
 from topicring.trust.tokens import TokenVerifier
@@ -81,7 +84,10 @@ class HttpServer:
         trusted_proxies: Sequence[IpNetwork] = (),
         cors_origins: Sequence[str] = (),
         worker: Worker | None = None,
+        slow_request_ms: int = DEFAULT_SLOW_REQUEST_MS,
     ) -> None:
+        self._slow_duration = slow_request_ms / 1000
+        self._slow_requests = SlowRequestLog()
         self._worker = worker
         self._runtime = peer.runtime
         self._admission = peer.coordinator.admission
@@ -217,18 +223,23 @@ class HttpServer:
 
     async def _run_call(self, call: RoutedRequest) -> None:
         try:
-            if call.ticket is not None and call.ticket.is_queued:
-                await call.ticket.wait_for_turn(call.timeout)
-            if call.claims is not None:
-                await self._wait_for_revocations(call)
-                self._verify_token(call)  # It may have been revoked since the head arrived.
-            if pacer := self._pacers.get(call.operation.name):
-                response = await pacer.run_call(call, call.client)
-            else:
-                response = await call.operation.handler(call)
-            self._finish_call(call, response)
+            self._finish_call(call, await self._run_handler(call))
         except Exception as error:
             self._finish_call(call, error)
+
+    async def _run_handler(self, call: RoutedRequest) -> Response:
+        if call.ticket is not None and call.ticket.is_queued:
+            await call.ticket.wait_for_turn(call.timeout)
+        if call.claims is not None:
+            await self._wait_for_revocations(call)
+            self._verify_token(call)  # It may have been revoked since the head arrived.
+        if pacer := self._pacers.get(call.operation.name):
+            return await pacer.run_call(call, call.client)
+        trace = Trace()
+        try:
+            return await call.operation.handler(call)
+        finally:
+            call.peer_calls = trace.close()
 
     async def _receive_body(self, call: RoutedRequest) -> None:
         operation, request = call.operation, call.request
@@ -258,10 +269,12 @@ class HttpServer:
             response = outcome
         else:
             response = self._build_response(call, outcome)
+        duration, name = self._runtime.get_time() - call.start_time, call.operation.name
+        if duration > self._slow_duration:
+            response = self._slow_requests.log_request(call, response, duration)
         if (sent_bytes := len(response.body)) > SMALL_BODY_BYTES:
             self._tasks.spawn(self._send_large_response(call, response))
             return
-        duration, name = self._runtime.get_time() - call.start_time, call.operation.name
         self._metrics.record_request(name, response.status, duration, call.body_bytes, sent_bytes)
         if is_refusal:
             self._connections.schedule_refusal(

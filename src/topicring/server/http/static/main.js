@@ -5,6 +5,7 @@ import { copyTable, downloadCsv, downloadJson } from "./export.js";
 import { clearFacets, showFacets, showSelections } from "./facets.js";
 import { addCondition, buildFilter, listAmbiguities, showFilters, suggestFields } from "./filters.js";
 import { formatCount, getElement, showAlert } from "./format.js";
+import { connectPeerTable } from "./peers.js";
 import { clearAnswer, scrollToAnswer, showAnswer, showFailure, showMissingRanges } from "./results.js";
 import { RingView } from "./ring.js";
 import { MAX_K, checkAmbiguities, fetchAnswer } from "./search.js";
@@ -217,4 +218,5 @@ async function pollPeer() {
 }
 
 history.scrollRestoration = "manual"; // A restored search scrolls to its answer.
+connectPeerTable();
 pollPeer();
