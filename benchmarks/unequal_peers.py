@@ -7,6 +7,7 @@ import argparse
 import asyncio
 import itertools
 import random
+import signal
 import subprocess
 import tempfile
 import time
@@ -77,6 +78,7 @@ def main():
     parser.add_argument("--rate", type=float, default=50_000, help="Rows a second, at most.")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the peers too.
     with tempfile.TemporaryDirectory() as directory:
         with LocalCluster(2 * options.count, directory, bounds=(0, 1)) as cluster:
             peers, token = cluster.peers, cluster.token
