@@ -53,9 +53,13 @@ keep spares. Sizes that are log-uniform over a factor of 100 reached 86 to 99%.
   published capacity. A peer now measures itself, and subtracts 48 MiB more.
 - **The model's peers had protocol version 3**, so their records doubled each row's memory, as for release 0.5. That made a
   full range look half empty, and cost a search for a bug in the plan.
-- **Fast growth still wins.** When the rows doubled every 40 to 60 s, 4 of 7 model runs with 72 or 120 peers refused rows briefly, the
-  earliest at 18% of the capacity. A chain of small ranges must pass on the growth of all of them. The model's smallest
-  ranges hold 20,000 to 100,000 rows, for which the limit of 4,000 rows a second is no limit.
+- **"The existing limit of bulk writes will protect a small range."** It allows 4,000 rows a second, a fifth of the model's smallest
+  peers. When the rows doubled every 30 to 60 s, about half of the runs with many small ranges refused rows, the earliest at 7% of
+  the capacity. A nearly full range now grows by 0.5% a second.
+- **A full range waited for a split for ever.** It shifted nothing while it gathered founders, and had become too large for
+  them. Such a range now shifts first. With this and the lower rate, 1 of 24 runs on 23 to 30 peers refused rows.
+- **Two ranges each took itself for the largest**, so neither donated its learners to the other, and both counted as stalled for 45 s.
+  Among unequal groups, the one with more members now splits: 0 of 56 runs refused rows. On 120 peers, 3 of 6 did, at 77 to 86% of their capacity.
 - **Hot groups shared scarce learners unevenly** in 1 of 20 seeds, and in 2 with the thread's delay: donors with different maps chose
   one recipient, and nothing corrected that. The hot groups now even out their shares.
 

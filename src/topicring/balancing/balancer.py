@@ -57,6 +57,7 @@ from topicring.model.ring import (
     would_merge_exclude_peers,
 )
 from topicring.protocol.membership_messages import ClaimRequest
+from topicring.replica.writes.pacing import GrowthLimit
 
 # Seconds for which the plan must contain an action.
 SHIFT_DELAY = 1.0
@@ -207,7 +208,7 @@ class Balancer:
         self.partner_failures = PartnerFailures()
         self.unsuitable_names: frozenset[str] = frozenset()  # See `find_unsuitable_names`.
         self._fair_share = 1.0  # This range's fair size over the mean.
-        self._is_short_of_room = False
+        self._growth_limit = GrowthLimit()  # As of the last plan.
         self._manifest = manifest
         self._rng = rng
         self._map_revision: int | None = None
@@ -221,12 +222,14 @@ class Balancer:
         self._last_alignment: tuple[int, float, float] | None = None  # Generation, time, backoff.
         self._alignment_probability = 1.0
 
-    def is_growth_limited(self, own: RangeRecord, range_map: RangeMap) -> bool:
-        """Return whether bulk writes should wait for the balancing of the range of `own`."""
+    def get_growth_limit(self, own: RangeRecord, range_map: RangeMap) -> GrowthLimit:
+        """Also limit the range of `own` above LIMITED_SIZE_RATIO, in a handoff or not."""
         sizes = [route.record.load.byte_count for route in range_map.routes]
         max_total = LIMITED_SIZE_RATIO * self._fair_share * sum(sizes)
-        is_large = self._is_short_of_room or own.load.byte_count * len(sizes) > max_total > 0
-        return is_large and own.load.descriptor_count > MIN_EXCESS_ROWS
+        is_large = own.load.byte_count * len(sizes) > max_total > 0
+        if is_large and own.load.descriptor_count > MIN_EXCESS_ROWS:
+            return self._growth_limit._replace(is_limited=True)
+        return self._growth_limit
 
     def is_plan_due(self, range_map: RangeMap, now: float) -> bool:
         """Return False if `plan_action` would return at once."""
@@ -409,8 +412,10 @@ class Balancer:
         size, fair_size = view.sizes[index], view.fair_sizes[index]
         self._fair_share = fair_size / view.mean_size if view.is_constrained else 1.0
         is_regrouping = self._history.is_regrouping(now) or regrouping.merge is not None
-        self._is_short_of_room = size > view.max_sizes[index] or (
-            is_regrouping and size > MAX_REGROUPING_USE * view.capacities[index]
+        row_count = view.records[index].load.descriptor_count
+        self._growth_limit = GrowthLimit(
+            is_regrouping and size > MAX_REGROUPING_USE * view.capacities[index],
+            max(view.max_sizes[index], fair_size + MIN_EXCESS_ROWS) * (row_count + 1) / (size + 1),
         )
         return regrouping
 

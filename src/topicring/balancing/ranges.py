@@ -14,11 +14,12 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
 
+from topicring.balancing.capacity import TARGET_USE
 from topicring.balancing.flows import compute_flows
 from topicring.balancing.view import FILL_RATIO, MIN_EXCESS_ROWS, RingView
 from topicring.curve.interval import Interval
 from topicring.curve.tiles import Tiles
-from topicring.model.ring import GroupId
+from topicring.model.ring import VOTER_COUNT, GroupId
 
 # Sizes relative to the fair size. A range acts above TRIGGER_RATIO.
 TRIGGER_RATIO = 1.2
@@ -29,8 +30,8 @@ MIN_TRANSIT_RATIO = 0.75
 MAX_TRANSIT_RATIO = 1.5
 # A relocation must save this many rows, because it leaves three ranges far from their fair sizes.
 RELOCATION_COST_RATIO = 1.0
-# A group relocates only to a range whose fair size is within this factor of its own.
-MAX_RELOCATION_RATIO = 2.0
+# Groups are similar within this factor. One relocates only to a range of a similar fair size.
+SIMILAR_GROUP_RATIO = 2.0
 # A small range relocates rather than pass on over this many times its size, a part in each shift.
 BYPASS_RATIO = 3.0
 # A write rate must exceed its limit by this factor to cause a merge, so that it still exceeds the
@@ -179,7 +180,7 @@ def _take_relocation(
     def is_suitable(merge: _Merge) -> bool:
         low, high = sorted(view.fair_sizes[each] for each in (merge.source, index))
         has_room = view.sizes[index] / 2 <= view.max_sizes[merge.source]
-        return has_room and high <= MAX_RELOCATION_RATIO * low
+        return has_room and high <= SIMILAR_GROUP_RATIO * low
 
     if merge := next(filter(is_suitable, skipped), None):
         skipped.remove(merge)
@@ -312,6 +313,14 @@ def _add_pieces(
     if count <= 0:
         return
     weights: Sequence[float] = view.sizes if view.has_data else view.live_counts
+    if max(view.capacities) > SIMILAR_GROUP_RATIO * min(view.capacities):
+        # Ranges take turns at being the largest, and small ones cannot wait while learners follow.
+        weights = [
+            max(size, fair_size) * min(count, 2 * VOTER_COUNT)
+            for size, fair_size, count in zip(
+                view.sizes, view.fair_sizes, view.live_counts, strict=True
+            )
+        ]
     max_counts = [math.inf] * len(weights)
     if (tiles := view.tiles) and not view.has_data:
         total_count = view.range_count + count
@@ -326,7 +335,8 @@ def _add_pieces(
     heap = [
         (-math.inf if is_write_hot(view, index) else -weights[index], index)
         for index, record in enumerate(view.records)
-        if record.group_id not in stalled_ids and max_counts[index] > 1 and view.has_founders(index)
+        if record.group_id not in stalled_ids and max_counts[index] > 1
+        if not view.is_constrained or _can_await_split(view, index)
     ]
     heapq.heapify(heap)
     while count and heap:
@@ -335,6 +345,15 @@ def _add_pieces(
         count -= 1
         if plan.piece_counts[index] < max_counts[index]:
             heapq.heappush(heap, (-weights[index] / plan.piece_counts[index], index))
+
+
+def _can_await_split(view: RingView, index: int) -> bool:
+    """A range shifts no rows while it gathers founders, so it must have room or no excess."""
+    if view.live_counts[index] >= 2 * VOTER_COUNT and view.can_split(index):
+        return True
+    is_filling = view.sizes[index] > TARGET_USE * view.capacities[index]
+    must_shift = is_filling and is_oversized(view, index, TRIGGER_RATIO)
+    return view.has_founders(index) and not must_shift
 
 
 def _measure_spans(view: RingView, tiles: Tiles) -> list[float]:

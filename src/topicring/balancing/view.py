@@ -177,8 +177,6 @@ class RingView:
 
     def has_founders(self, index: int) -> bool:
         """Return whether the ring has the learners for a split, which must first copy the range."""
-        if not self.is_constrained or self.live_counts[index] >= 2 * VOTER_COUNT:
-            return True
         return self._founder_capacity >= self.min_member_capacities[index]
 
     def list_movable_learners(self, donor: int, recipient: int) -> list[Member]:

@@ -34,7 +34,12 @@ from topicring.replica.state.range_state import RangeState
 from topicring.replica.verification import RowVerifier
 from topicring.replica.writes.appender import WriteAppender
 from topicring.replica.writes.batching import WriteBatcher
-from topicring.replica.writes.pacing import MIN_PACED_QUERY_RATE, BatchingPolicy, BulkPacer
+from topicring.replica.writes.pacing import (
+    MIN_PACED_QUERY_RATE,
+    BatchingPolicy,
+    BulkPacer,
+    GrowthLimit,
+)
 from topicring.replica.writes.queue import WriteQueue
 from topicring.replica.writes.record_limits import RecordLimiter
 from topicring.runtime.tasks import Signal, TaskSet
@@ -95,7 +100,7 @@ class Replica:
         self._peer_name = context.endpoint.local.name
         self._on_failure = on_failure
         self.search_meter = RateMeter(context.runtime.get_time())
-        self.is_growth_limited = False  # The range awaits several splits.
+        self.growth_limit = GrowthLimit()
         self.record_limiter = RecordLimiter(context.runtime)
         self.batching_policy = BatchingPolicy(context.runtime, context.endpoint.overload)
         self.small_batcher = WriteBatcher(context.runtime.get_time)

@@ -28,6 +28,7 @@ from topicring.replica.handoff.transitions import apply_source_step, apply_targe
 from topicring.replica.meter import RateMeter
 from topicring.replica.replica import Replica
 from topicring.replica.state.range_state import RangeState
+from topicring.replica.writes.pacing import GrowthLimit
 from topicring.runtime.tasks import Signal
 
 COMMIT_DELAY = 0.02
@@ -141,7 +142,7 @@ class ModelGroup:
         self.state.table = ModelTable(model.workload, self.state)
         self.log = ModelLog(self, members)
         self.changed = Signal()
-        self.is_growth_limited = False
+        self.growth_limit = GrowthLimit()
         self.is_full = False
         self.load_paced_until = 0.0
         self.search_meter, self.write_meter = RateMeter(model.now), RateMeter(model.now)
@@ -167,6 +168,9 @@ class ModelGroup:
     @property
     def written_key_sample(self):
         return self.model.workload.get_written_keys()
+
+    def get_row_rate(self):
+        return self.growth_limit.compute_row_rate(self.state.table.row_count)
 
     def elect_leader(self):
         voters = [member for member in self.members if member.is_voter]
@@ -204,7 +208,7 @@ class ModelGroup:
         if self.process:
             self.process.kill()
         self.log.leader = self.process = None
-        self.is_growth_limited = False
+        self.growth_limit = GrowthLimit()
 
     def publish_record(self, record):
         if self._pacer.admit_record(record, self.model.now):

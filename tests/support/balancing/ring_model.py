@@ -8,6 +8,7 @@ and refuse each other, and learners that copy a whole range.
 import asyncio
 import contextlib
 import itertools
+import math
 from collections import Counter, deque
 from types import SimpleNamespace
 
@@ -30,7 +31,6 @@ from topicring.model.slots import assign_slots
 from topicring.model.worker_names import build_worker_name
 from topicring.protocol import membership_messages
 from topicring.replica.replica import MAINTENANCE_PERIOD
-from topicring.replica.writes.pacing import compute_limited_row_rate
 from topicring.transport.frames import PROTOCOL_VERSION
 from topicring.trust.certificates import NO_LIMITS
 
@@ -204,7 +204,7 @@ class RingModel:
         """Each batch has rows for every range that is being loaded, so it waits for the slowest."""
         return any(
             ring_range.is_full
-            or (ring_range.is_growth_limited and ring_range.load_paced_until > self.now)
+            or (ring_range.get_row_rate() < math.inf and ring_range.load_paced_until > self.now)
             for ring_range in self.ranges
         )
 
@@ -222,8 +222,8 @@ class RingModel:
         generation, row_count = group.state.generation, group.state.table.row_count
         previous_generation, previous_count = self._row_counts.get(group.id, (None, 0))
         self._row_counts[group.id] = generation, row_count
-        if group.is_growth_limited and generation == previous_generation:
-            duration = (row_count - previous_count) / compute_limited_row_rate(row_count)
+        if group.get_row_rate() < math.inf and generation == previous_generation:
+            duration = (row_count - previous_count) / group.get_row_rate()
             group.load_paced_until = max(group.load_paced_until, self.now) + duration
 
     def _update_meters(self, group, range_count):

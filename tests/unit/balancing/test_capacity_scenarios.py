@@ -55,6 +55,14 @@ def test_large_peers_group_together_and_fill_before_any_row_is_refused(host_coun
     assert not model.action_counts
 
 
+@pytest.mark.parametrize(("large_count", "seed"), [(10, 2), (10, 3), (5, 5)])
+def test_fast_load_waits_for_the_many_small_ranges(large_count, seed):
+    model = build_model([SMALL] * 20 + [LARGE] * large_count, seed=seed)
+    load_rows(model, 0.7 * LARGE * large_count / 5)
+    assert model.first_refusal_row_count is None
+    assert len(model.ranges) == 4 + large_count / 5
+
+
 def test_churn_moves_only_replacements_in_a_ring_of_many_sizes():
     rng = random.Random(1)
     capacities = [SMALL] * 5 + [SMALL * 100 ** rng.random() for _ in range(55)]

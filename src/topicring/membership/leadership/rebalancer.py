@@ -61,6 +61,7 @@ from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.capacity import check_group_capacity
 from topicring.replica.handoff.driver import HandoffDriver
 from topicring.replica.replica import Replica
+from topicring.replica.writes.pacing import GrowthLimit
 from topicring.runtime.tasks import Signal, gather_results
 
 logger = logging.getLogger(__name__)
@@ -102,7 +103,7 @@ class Rebalancer:
         try:
             await self._rebalance_periodically()
         finally:
-            self._replica.is_growth_limited = False
+            self._replica.growth_limit = GrowthLimit()
 
     def handle_claim(self, request: ClaimRequest) -> ClaimReply:
         """The claimant has chosen by its map, so this checks only that its record was current."""
@@ -120,8 +121,8 @@ class Rebalancer:
             delay = period * self._runtime.rng.uniform(0.5, 1.5)
             await self._claim_accepted.wait_for(lambda: self._claim, delay)
             state, own = self._replica.state, self._publisher.record
-            is_limited = own is not None and self._balancer.is_growth_limited(own, self._range_map)
-            self._replica.is_growth_limited = is_limited
+            if own:
+                self._replica.growth_limit = self._balancer.get_growth_limit(own, self._range_map)
             try:
                 if self._claim:
                     await self._serve_claim(self._claim)

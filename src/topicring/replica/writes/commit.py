@@ -31,7 +31,6 @@ from topicring.replica.state.range_state import WriteRejection
 from topicring.replica.writes.checks import build_expiry_error, can_merge_write, check_write
 from topicring.replica.writes.pacing import (
     BULK_BATCHING_PERIOD_PER_PEER,
-    compute_limited_row_rate,
     compute_write_cost,
 )
 from topicring.replica.writes.queue import Ticket
@@ -73,8 +72,8 @@ async def commit_write(
                 continue
             start_deadline = min(deadline, request.start_deadline - clock_offset)
             ticket = Ticket(write.scope, is_bulk, cost, start_deadline, deadline)
-            if is_bulk and replica.is_growth_limited:
-                row_rate = compute_limited_row_rate(replica.state.table.row_count)
+            if is_bulk:
+                row_rate = replica.growth_limit.compute_row_rate(replica.state.table.row_count)
                 ticket.pacing_duration = write.row_count / row_rate
             result = await _append_in_turn(context, replica, request, write, ticket, bool(hold))
             if isinstance(result, bytes):

@@ -1,6 +1,7 @@
 """How long a leader may hold a write, and how fast it appends bulk writes."""
 
 import math
+from typing import NamedTuple
 
 from topicring.protocol.commands import Write
 from topicring.runtime.environment import Runtime
@@ -11,6 +12,9 @@ from topicring.runtime.overload import SAMPLE_INTERVAL, OverloadMonitor
 # takes 10 s or more, and halves it. See journal/bulk-load.md.
 LIMITED_GROWTH_RATE = 0.02
 MIN_LIMITED_ROW_RATE = 4_000
+# The same for a range that is nearly full while others have room. This leaves it 30 s to shed rows.
+NEARLY_FULL_GROWTH_RATE = 0.005
+MIN_NEARLY_FULL_ROW_RATE = 100
 
 SMALL_BATCHING_PERIOD = 0.025
 # A bulk request wakes every peer, so a larger ring holds it for longer.
@@ -54,9 +58,19 @@ def _interpolate(value: float, low: float, high: float) -> float:
     return min((value - low) / (high - low), 1.0)
 
 
-def compute_limited_row_rate(stored_row_count: int) -> float:
-    """Return the rows a second for a range that awaits several splits, which would copy them."""
-    return max(MIN_LIMITED_ROW_RATE, LIMITED_GROWTH_RATE * stored_row_count)
+class GrowthLimit(NamedTuple):
+    """Slows the bulk writes of a range that awaits its balancing."""
+
+    is_limited: bool = False  # Splits or exchanges of voters will copy the rows again.
+    nearly_full_row_count: float = math.inf
+
+    def compute_row_rate(self, row_count: int) -> float:
+        """Return the rows a second that a range of `row_count` rows accepts."""
+        if row_count > self.nearly_full_row_count:
+            return max(MIN_NEARLY_FULL_ROW_RATE, NEARLY_FULL_GROWTH_RATE * row_count)
+        if self.is_limited:
+            return max(MIN_LIMITED_ROW_RATE, LIMITED_GROWTH_RATE * row_count)
+        return math.inf
 
 
 class BatchingPolicy:
