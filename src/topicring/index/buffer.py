@@ -5,7 +5,9 @@ import bisect
 import numpy as np
 
 from topicring.curve.interval import KEY_BYTES
+from topicring.index.records import hash_source
 from topicring.index.rows import OUTCOME_DELETED, OUTCOME_FORBIDDEN
+from topicring.index.sealing import hash_sources
 from topicring.model.batch import DescriptorBatch
 from topicring.model.keys import split_keys, view_key_strings
 
@@ -18,7 +20,16 @@ MAX_UNSEARCHED_BYTES = 2 << 20
 class WriteBuffer:
     """The upserted batches, and which of their rows are live. No segment has one of those keys."""
 
-    __slots__ = ("_batches", "_first_rows", "byte_count", "live_rows", "row_count", "vector_data")
+    __slots__ = (
+        "_batches",
+        "_first_rows",
+        "_hashed_count",
+        "_source_hashes",
+        "byte_count",
+        "live_rows",
+        "row_count",
+        "vector_data",
+    )
 
     def __init__(self) -> None:
         self.live_rows: dict[bytes, int] = {}  # By key, the index among all rows.
@@ -27,6 +38,8 @@ class WriteBuffer:
         self.vector_data = b""  # Only while there are at most MAX_SEARCHED_ROWS.
         self._batches: list[DescriptorBatch] = []
         self._first_rows: list[int] = []
+        self._source_hashes: set[int] = set()  # Of the batches that a lookup has seen.
+        self._hashed_count = 0
 
     def is_full(self, is_searched: bool) -> bool:
         return (
@@ -66,6 +79,15 @@ class WriteBuffer:
     def may_contain(self, text: bytes) -> bool:
         """Return False if no live payload contains `text`."""
         return any(text in batch.payloads for batch in self._batches)
+
+    def may_have_source(self, source_field: bytes) -> bool:
+        """Return False if no live payload has `source_field`."""
+        if batches := self._batches[self._hashed_count :]:
+            batch = DescriptorBatch.concatenate(batches, batches[0].dimensions)
+            hashes = hash_sources(batch.offsets, np.frombuffer(batch.payloads, np.uint8))
+            self._source_hashes.update(hashes.tolist())
+            self._hashed_count += len(batches)
+        return bool(self._source_hashes) and hash_source(source_field) in self._source_hashes
 
     def build_batch(self) -> DescriptorBatch:
         """Return the live rows, of which there must be one, in key order."""

@@ -45,6 +45,7 @@ def warm_up_kernels(manifest: Manifest) -> None:
         table.search(batch.vector_data, 1, math.inf, KEY_SPACE)
     table.select_keys(batch.key_data).read_stubs()
     encode_source_stub("source")
+    table.upsert(batch)
     table.scan(KEY_SPACE, 1, source="source")
     table.sample_rows(KEY_SPACE, 1)
     table.compute_checksum(KEY_SPACE)

@@ -94,6 +94,20 @@ def read_trailer(payloads: Bytes, stop: int) -> tuple[np.uint64, np.uint64, np.u
 
 
 @compile_kernel()
+def hash_sources(offsets: NDArray[np.uint32], payloads: Bytes) -> NDArray[np.uint32]:
+    """Return the source hash of each payload, sealed or not."""
+    hashes = np.empty(len(offsets) - 1, np.uint32)
+    for row in range(len(hashes)):
+        start, stop = to_int64(offsets[row]), to_int64(offsets[row + 1])
+        if find_frame(payloads, start, stop)[1]:
+            hashes[row] = read_trailer(payloads, stop)[0]
+        else:
+            source_start, source_stop = find_source_field(payloads, start, stop)
+            hashes[row] = hash_bytes(payloads, source_start, source_stop)
+    return hashes
+
+
+@compile_kernel()
 def _find_unsealed_rows(offsets: NDArray[np.uint32], payloads: Bytes) -> Rows:
     rows, row_count = np.empty(len(offsets) - 1, np.int64), 0
     for row in range(len(rows)):

@@ -23,7 +23,7 @@ from topicring.index.field_index import estimate_stored_bytes, get_stored_index,
 from topicring.index.hits import PendingHits, encode_hits
 from topicring.index.merge_policy import BULK_POLICY, MergePlan, MergePolicy, plan_merge
 from topicring.index.pending_search import PendingSearch
-from topicring.index.row_selection import MAX_CACHED_READ_COUNT, RowSelection, encode_source_stub
+from topicring.index.row_selection import MAX_CACHED_READ_COUNT, RowSelection
 from topicring.index.rows import (
     ABSENT_ROW,
     delete_rows,
@@ -320,7 +320,8 @@ class DescriptorTable:
             raise ValueError(f"limit must be at least 1, got {limit}")
         prefix = b"" if publisher is None else encode_payload_prefix(publisher)
         source_field = b"" if source is None else encode_source_field(source)
-        if self._may_buffer_match(prefix, source):
+        buffer = self._buffer
+        if buffer.may_have_source(source_field) if source_field else buffer.may_contain(prefix):
             self._flush_buffer()
         sources, limit, segments = [], min(limit, sys.maxsize), self._segments
         if source_field:
@@ -470,12 +471,6 @@ class DescriptorTable:
             is_frozen=is_frozen,
             store=store,
         )
-
-    def _may_buffer_match(self, payload_prefix: bytes, source: str | None) -> bool:
-        if source is None or not self._buffer.row_count:
-            return self._buffer.may_contain(payload_prefix)
-        fields = encode_source_field(source), encode_source_stub(source)
-        return any(map(self._buffer.may_contain, fields))
 
     def _is_any_buffered(self, keys: bytes) -> bool:
         live_rows = self._buffer.live_rows
