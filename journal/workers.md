@@ -31,7 +31,7 @@ The balancer counted members. With workers, 5 members may be one possible voter,
 | A worker replaces its sibling | The joint configuration has both. With 3 voters, they and one other are a quorum and 3 disks, on 2 machines. | Copies are counted by credential. |
 | One of 5 hosts is down | Every group has 4 live members, and would merge after 15 s, down to one range that still has 4 voters. | No merge without a credential to gain. If over half of the ranges would merge, it waits 10 minutes. |
 | That host returns after 200 s | The simulator showed a merge at that moment. The workers return one by one, the delay fell to 15 s, and its timer had run all along. | The long delay has its own timer. |
-| 3 hosts with 11 workers each | They fill the group's 30 places, so no fourth host can join and the range never splits. | A group admits 6 of a credential. The others are gateways. |
+| 3 hosts with 11 workers each | They fill the group's 30 places, so no fourth host can join and the range never splits. | A group admits 6 of a credential. The others are gateways. Concurrent admissions can exceed that, so a full group also admits any peer that it needs for a split. |
 | The credential that a group lacks only votes elsewhere | Only learners move. | Workers with a sibling in the group vote in preference to lone peers. |
 
 Ranges with 3 or 4 voters would let 3 hosts use their memory fully. They were rejected: repair, leaving and recovery all assume that a ring of several ranges has 5.

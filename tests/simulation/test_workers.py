@@ -73,6 +73,15 @@ def test_ranges_follow_a_lower_and_then_a_higher_worker_count():
     run_with_workers((3, 3, 3, 3, 3), 3, change_count)
 
 
+def test_group_that_is_full_of_three_credentials_admits_others():
+    async def run_phases(exchange):
+        await start_ring(exchange)  # Its founders are 31 workers of the first 3 hosts.
+        await exchange.wait_until(lambda: count_ranges(exchange) == 2)
+
+    options = {"worker_counts": (15, 15, 2, 2, 2), "peer_count": 36}
+    run_scenario(build_plain_scenario(**options), script=run_phases)
+
+
 def test_surplus_workers_are_gateways_and_leave_room_for_other_credentials():
     async def run_phases(exchange):
         await start_ring(exchange)

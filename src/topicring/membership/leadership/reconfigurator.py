@@ -19,6 +19,7 @@ from topicring.balancing.placement import (
     plan_members,
     tolerate_saturated_voter,
 )
+from topicring.balancing.spread import count_voter_slots
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.peer_limit import check_peer_limit
@@ -77,7 +78,6 @@ class Reconfigurator:
         self._replica = replica
         self._log = replica.log
         self._joiners: dict[MemberId, Member] = {}
-        self._applicants: dict[MemberId, Member] = {}  # Also while their entry is not applied.
         self._admission_expiries: dict[MemberId, float] = {}  # Of new peers, until they catch up.
         self._leave_expiries: dict[MemberId, float] = {}
         self._next_spread_check = context.runtime.get_time() + SPREAD_CHECK_PERIOD
@@ -141,14 +141,11 @@ class Reconfigurator:
                 await self._verify_address(member)
                 self._check_peer_limit(member)
             self._check_capacity(member.peer)
-            self._joiners[member.id] = self._applicants[member.id] = member
+            self._joiners[member.id] = member
             self._has_requests.notify()
-        try:
-            is_admitted = await self._replica.changed.wait_for(
-                lambda: self._log.configuration.get_member(member.id), CHANGE_TIMEOUT
-            )
-        finally:
-            self._applicants.pop(member.id, None)
+        is_admitted = await self._replica.changed.wait_for(
+            lambda: self._log.configuration.get_member(member.id), CHANGE_TIMEOUT
+        )
         self._joiners.pop(member.id, None)
         if not is_admitted:
             raise OutcomeUnknownError(f"the admission was not committed in {CHANGE_TIMEOUT} s")
@@ -373,9 +370,12 @@ class Reconfigurator:
         group_size = compute_group_size(self._context.manifest, peer_count)
         members = [member for member in self._log.configuration.members if not member.is_absent]
         members += self._joiners.values()
+        peers = {member.peer for member in members}
+        if count_voter_slots(peers, 2) < count_voter_slots({*peers, peer}, 2) <= 2 * VOTER_COUNT:
+            return  # Even a group that is full of a few credentials' workers needs it to split.
         if len(members) >= (capacity := compute_member_limit(group_size)):
             raise OverloadedError(f"the group has its limit of {capacity} members")
-        if has_sibling_limit([*members, *self._applicants.values()], peer, group_size):
+        if has_sibling_limit(members, peer, group_size):
             raise OverloadedError(f"the group has its limit of workers of {peer.credential_name}")
 
     def _check_peer_limit(self, member: Member) -> None:
