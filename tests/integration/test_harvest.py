@@ -78,7 +78,8 @@ def test_harvest_writes_only_what_changed(client, server, url, run_harvest, tmp_
 
 
 def test_harvested_fields_are_facets(client, server, run_harvest):
-    run_harvest(server.url)
+    server.packages[0]["issued"] = "15.01.2020"
+    assert run_harvest(server.url)["omitted_dates"] == 1
     answer = client.count_facets(text="station", k=100, facets=["metadata.licence"])
     counts = {item.value: item.count for item in answer.facets["metadata.licence"]}
     assert counts == {"cc-by": 15, "cc-zero": 15}

@@ -81,8 +81,7 @@ def run_harvest(
             listing.fetch_records(repr(builder), on_progress)
         listing.write_rows(rows)
         rows.seek(0)
-        for source, error in listing.invalid_records:
-            print_line(f"Invalid record: {f'{source}: ' if source else ''}{error}", is_error=True)
+        _print_warnings(listing)
         read_options = ReadOptions("jsonl", text_columns=(TEXT_COLUMN,))
         vectors = TextVectors(spec, database)
         reader = DescriptorReader(rows, exchange, read_options, publishers, vectors)
@@ -117,9 +116,18 @@ def _report_download_error(error_type: object, error: BaseException | None, _: o
         raise click.ClickException(escape_text(message))
 
 
+def _print_warnings(listing: Listing) -> None:
+    for source, error in listing.invalid_records:
+        print_line(f"Invalid record: {f'{source}: ' if source else ''}{error}", is_error=True)
+    if count := listing.omitted_date_count:
+        line = f"Records with a date that is omitted because it is not ISO 8601: {count:,}"
+        print_line(f"{line}, such as {listing.omitted_date_example}", is_error=True)
+
+
 def _describe_listing(listing: Listing) -> dict[str, Any]:
     return {
         "invalid_records": [record._asdict() for record in listing.invalid_records],
         "listing_defect": listing.defect,
+        "omitted_dates": listing.omitted_date_count,
         "resumed_records": listing.resumed_count,
     }

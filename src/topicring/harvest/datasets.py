@@ -1,10 +1,9 @@
 """A dataset in the terms that all catalog formats share, and its row for `sync`."""
 
-import contextlib
 import datetime
 import re
 import reprlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -22,6 +21,8 @@ _MAX_TEXT_LENGTH = 32_768  # No encoder reads more.
 _DIGEST_PLACEHOLDER = compute_text_digest(b"", "")  # The reader puts in one of the same length.
 _DATE_PATTERN = re.compile(r"(\d{4}(?:-\d\d){0,2})(?:Z|[+-]\d\d:\d\d)?", re.ASCII)
 _TIME_PATTERN = re.compile(r"\d{4}-\d\d-\d\d[T ]\d", re.ASCII)
+# An open end, or a duration, which data.json allows as `modified`.
+_NO_TIME_PATTERN = re.compile(r"|\.\.|(R.*/)?PT?\d[\w.]*")
 # The media types whose subtype is not the usual name of their format.
 _FORMAT_NAMES = {
     "GEO+JSON": "GEOJSON",
@@ -52,7 +53,8 @@ class Dataset(NamedTuple):
     formats: list[str]
     issued: list[str]
     modified: list[str]
-    periods: list[str]  # ISO 8601 intervals, in which either end may be empty.
+    temporal_start: list[str]
+    temporal_end: list[str]
     geometries: list[object]  # As for `compute_bounding_box`.
 
 
@@ -63,6 +65,7 @@ class Record(NamedTuple):
     line: bytes | None = None
     error: str | None = None
     is_truncated: bool = False
+    omitted_date: str | None = None  # One that is not in ISO 8601.
 
 
 class Page(NamedTuple):
@@ -99,7 +102,8 @@ class RecordBuilder:
             return Record(source, error=str(dataset))
         if not dataset.titles:
             return Record(source, error="it has no title")
-        metadata = _build_metadata(dataset)
+        omitted_dates: list[str] = []
+        metadata = _build_metadata(dataset, omitted_dates)
         parts = metadata["title"], metadata.get("description", ""), *metadata.get("keywords", ())
         text = "\n".join(filter(None, parts))[:_MAX_TEXT_LENGTH]
         try:
@@ -111,7 +115,8 @@ class RecordBuilder:
             limit = self.max_metadata_bytes
             return Record(source, error=f"its metadata exceeds {limit:,} bytes, even if truncated")
         row = {"source": source, TEXT_COLUMN: text, "metadata": msgspec.Raw(encoded)}
-        return Record(source, msgspec.json.encode(row) + b"\n", None, is_truncated)
+        omitted_date = f"{omitted_dates[0]!r:.80}" if omitted_dates else None
+        return Record(source, msgspec.json.encode(row) + b"\n", None, is_truncated, omitted_date)
 
     def _truncate_metadata(self, metadata: dict[str, Any]) -> bytes:
         """Cut the keywords to a quarter of the limit, and then the texts. Return b"" on failure."""
@@ -130,12 +135,15 @@ def format_label(position: str, titles: object) -> str:
     return f"{position} {reprlib.repr(titles)}" if titles else position
 
 
-def _build_metadata(dataset: Dataset) -> dict[str, Any]:
+def split_interval(text: str) -> tuple[str, str]:
+    """Return the start and the end of an ISO 8601 interval. Any other text is both."""
+    parts = re.sub(r"^R\d*/", "", text).split("/")
+    return (parts[0], parts[1]) if len(parts) == 2 else (text, text)
+
+
+def _build_metadata(dataset: Dataset, omitted_dates: list[str]) -> dict[str, Any]:
     """Lists are sorted, because RDF has no order and a second harvest must find no change."""
     licences = sorted(set(dataset.licences))
-    periods = [period.partition("/") for period in dataset.periods]
-    starts = (start for start, _, _ in periods)
-    ends = (end if separator else start for start, separator, end in periods)
     metadata = {
         "title": dataset.titles[0],
         "description": next(iter(dataset.descriptions), None),
@@ -144,10 +152,12 @@ def _build_metadata(dataset: Dataset) -> dict[str, Any]:
         "organization": next(iter(dataset.organizations), None),
         "licence": licences[0] if len(licences) == 1 else licences,
         "formats": sorted(set(filter(None, map(_normalize_format, dataset.formats)))),
-        "issued": min(_normalize_times(dataset.issued), default=None),
-        "modified": max(_normalize_times(dataset.modified), default=None),
-        "temporal_start": min(_normalize_times(starts), default=None),
-        "temporal_end": max(_normalize_times(ends), default=None),
+        "issued": min(_normalize_times(dataset.issued, omitted_dates), default=None),
+        "modified": max(_normalize_times(dataset.modified, omitted_dates), default=None),
+        "temporal_start": min(
+            _normalize_times(dataset.temporal_start, omitted_dates), default=None
+        ),
+        "temporal_end": max(_normalize_times(dataset.temporal_end, omitted_dates), default=None),
         "bbox": compute_bounding_box(dataset.geometries),
         TEXT_DIGEST_FIELD: _DIGEST_PLACEHOLDER,
     }
@@ -162,14 +172,20 @@ def _normalize_format(text: str) -> str:
     return _FORMAT_NAMES.get(name, name)
 
 
-def _normalize_times(texts: Iterable[str]) -> Iterator[str]:
-    """Yield the ISO 8601 dates, and the times in UTC. A time without an offset is in UTC."""
+def _normalize_times(texts: list[str], omitted_dates: list[str]) -> list[str]:
+    """Return the ISO 8601 dates, and the times in UTC. A time without an offset is in UTC."""
+    times = []
     for text in map(str.strip, texts):
-        with contextlib.suppress(ValueError, OverflowError):
+        try:
             if match := _DATE_PATTERN.fullmatch(text):
                 datetime.date.fromisoformat(f"{match[1]}-01-01"[:10])
-                yield match[1]
+                times.append(match[1])
             elif _TIME_PATTERN.match(text):
-                time = datetime.datetime.fromisoformat(text)
+                time = datetime.datetime.fromisoformat(text.upper())
                 time -= time.utcoffset() or datetime.timedelta()
-                yield f"{time.replace(tzinfo=None).isoformat()}Z"
+                times.append(f"{time.replace(tzinfo=None).isoformat()}Z")
+            elif not _NO_TIME_PATTERN.fullmatch(text):
+                omitted_dates.append(text)
+        except (ValueError, OverflowError):
+            omitted_dates.append(text)
+    return times

@@ -13,7 +13,7 @@ from xml.parsers import expat
 from topicring.files.formats import InvalidFileError
 from topicring.files.signatures import GZIP_SIGNATURE
 from topicring.harvest.datasets import Page, RecordBuilder
-from topicring.harvest.json_catalogs import read_data_json, read_packages
+from topicring.harvest.json_catalogs import list_values, read_data_json, read_packages
 from topicring.model.errors import InvalidRequestError
 
 MAX_DOCUMENT_BYTES = 1 << 30
@@ -21,7 +21,7 @@ MAX_DOCUMENT_BYTES = 1 << 30
 _HEAD_BYTES = 4096
 _CHUNK_BYTES = 1 << 20
 _JSON_PATTERN = re.compile(r'\s*(\{|\[\s*([{"]|\]\s*\Z))')
-_HTML_PATTERN = re.compile(r"<(!doctype\s+html|html|head|body|script)[\s>]", re.IGNORECASE)
+_HTML_PATTERN = re.compile(r"(?is)\s*(?><\?.*?>\s*|<!--.*?-->\s*)*<(!doctype\s+html|html|script)")
 _XML_PATTERN = re.compile(r"\s*<([?!]|[\w:.-]+\s)")  # An IRI in Turtle has no space.
 _XML_DECLARATION_PATTERN = re.compile(r"\A\ufeff?(<\?xml\s.*?\?>)?", re.DOTALL)
 _SCHEMA_CONTEXT_PATTERN = re.compile(
@@ -66,7 +66,7 @@ def parse_document(data: bytes, url: str | None, builder: RecordBuilder) -> Page
     head = data[:_HEAD_BYTES].decode(json.detect_encoding(data), "replace")
     if _JSON_PATTERN.match(head):
         return _parse_json(decode_json(data), url, builder)
-    if head.lstrip().startswith("<") and _HTML_PATTERN.search(head):
+    if _HTML_PATTERN.match(head):
         raise InvalidFileError("it is a web page, and not a catalog")
     if _XML_PATTERN.match(head):
         return _parse_rdf(_convert_xml(data), "rdf", url, builder)
@@ -90,7 +90,9 @@ def parse_search_result(document: Any, site_url: str, builder: RecordBuilder) ->
             return Page(list(read_packages(packages, site_url, builder)), total)
         case {"success": False, "error": error}:
             raise InvalidFileError(f"CKAN reports an error: {error!s:.300}")
-    raise InvalidFileError(f"expected a result of package_search, got {reprlib.repr(document)}")
+    raise InvalidFileError(
+        f"expected package_search's integer count and results, got {reprlib.repr(document)}"
+    )
 
 
 def _parse_json(document: Any, url: str | None, builder: RecordBuilder) -> Page:
@@ -102,16 +104,16 @@ def _parse_json(document: Any, url: str | None, builder: RecordBuilder) -> Page:
         case list(entries) if not any(map(_is_json_ld, entries)):
             return Page(read_data_json(entries, builder))
     try:
-        _replace_contexts(document)
-        data = json.dumps(document, allow_nan=False).encode()
+        _prepare_json_ld(document)
+        data = json.dumps(document, ensure_ascii=False, allow_nan=False).encode()
     except (ValueError, RecursionError) as error:
         raise InvalidFileError(f"it is not valid JSON-LD: {error}") from None
     return _parse_rdf(data, "jsonld", url, builder)
 
 
 def _has_data_json_context(document: dict[str, Any]) -> bool:
-    context = document.get("@context")
-    return context is None or bool(_DATA_JSON_CONTEXT_PATTERN.fullmatch(str(context)))
+    contexts = list(map(str, list_values(document.get("@context"))))
+    return not contexts or any(map(_DATA_JSON_CONTEXT_PATTERN.fullmatch, contexts))
 
 
 def _is_json_ld(entry: object) -> bool:
@@ -120,14 +122,23 @@ def _is_json_ld(entry: object) -> bool:
     return any(key in ("@context", "@graph") or "://" in key for key in entry)
 
 
-def _replace_contexts(value: object) -> None:
-    """Replace each reference to the context of schema.org, and refuse any other."""
-    if isinstance(value, dict) and (contexts := value.get("@context")):
-        contexts = contexts if isinstance(contexts, list) else [contexts]
-        value["@context"] = list(map(_resolve_context, contexts))
-    for item in value.values() if isinstance(value, dict) else value:  # type: ignore[attr-defined]
-        if isinstance(item, dict | list):
-            _replace_contexts(item)
+def _prepare_json_ld(value: Any) -> None:
+    """Replace each reference to the context of schema.org, and refuse any other.
+
+    Also turn lists into sets, and remove an `@id` that would make the parser refuse all records.
+    """
+    if isinstance(value, list):
+        for item in value:
+            _prepare_json_ld(item)
+    elif isinstance(value, dict):
+        contexts = value.pop("@context", [])
+        if not isinstance(value.get("@id", ""), str):
+            del value["@id"]
+        if "@list" in value:
+            value["@set"] = value.pop("@list")
+        _prepare_json_ld([item for item in value.values() if isinstance(item, dict | list)])
+        if contexts := contexts if isinstance(contexts, list) else [contexts]:
+            value["@context"] = list(map(_resolve_context, contexts))
 
 
 def _resolve_context(context: object) -> object:

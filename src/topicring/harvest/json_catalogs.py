@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 from urllib.parse import quote
 
-from topicring.harvest.datasets import Dataset, Record, RecordBuilder, format_label
+from topicring.harvest.datasets import Dataset, Record, RecordBuilder, format_label, split_interval
 
 
 class _InvalidValueError(Exception):
@@ -26,7 +26,7 @@ class _Entry:
         for key in keys:
             value = self.fields.get(key)
             by_language = value if isinstance(value, dict) else {None: value}
-            pairs = [(tag, text) for tag in by_language for text in _list_values(by_language[tag])]
+            pairs = [(tag, text) for tag in by_language for text in list_values(by_language[tag])]
             if not all(isinstance(text, str) for _, text in pairs):
                 raise _InvalidValueError(f"{key!r} must be text, got {reprlib.repr(value)}")
             if texts := self._builder.select_language(pairs):
@@ -35,7 +35,7 @@ class _Entry:
 
     def read_member_texts(self, key: str, *member_keys: str) -> list[str]:
         """Return `read_texts` of each object at `key`."""
-        members = (_Entry(value, self._builder) for value in _list_values(self.fields.get(key)))
+        members = (_Entry(value, self._builder) for value in list_values(self.fields.get(key)))
         try:
             return [text for member in members for text in member.read_texts(*member_keys)]
         except _InvalidValueError as error:
@@ -43,14 +43,13 @@ class _Entry:
 
     def read_names(self, key: str, *member_keys: str) -> list[str]:
         """The value at `key` may be objects, or only their names."""
-        if any(isinstance(value, dict) for value in _list_values(self.fields.get(key))):
+        if any(isinstance(value, dict) for value in list_values(self.fields.get(key))):
             return self.read_member_texts(key, *member_keys)
         return self.read_texts(key)
 
     def read_times(self, *keys: str) -> list[str]:
-        """A year may be a number. Like a text that is no time, another type is ignored."""
-        values = (self.fields.get(key) for key in keys)
-        return [str(value) for value in values if value and isinstance(value, str | int)][:1]
+        """Return the first value as text, because a year may be a number."""
+        return [str(self.fields[key]) for key in keys if self.fields.get(key)][:1]
 
 
 def read_data_json(entries: list[Any], builder: RecordBuilder) -> Iterator[Record]:
@@ -91,6 +90,7 @@ def _read_entries(
 
 
 def _convert_data_json(entry: _Entry) -> Dataset:
+    start, end = split_interval("".join(entry.read_times("temporal")))
     return Dataset(
         titles=entry.read_texts("title"),
         descriptions=entry.read_texts("description"),
@@ -101,17 +101,21 @@ def _convert_data_json(entry: _Entry) -> Dataset:
         formats=entry.read_member_texts("distribution", "format", "mediaType"),
         issued=entry.read_times("issued"),
         modified=entry.read_times("modified"),
-        periods=entry.read_times("temporal"),
-        geometries=_list_values(entry.fields.get("spatial")),
+        temporal_start=[start],
+        temporal_end=[end],
+        geometries=list_values(entry.fields.get("spatial")),
     )
 
 
 def _convert_package(entry: _Entry) -> Dataset:
     """A site's extensions store the properties of DCAT as extras, or as top-level fields."""
-    for extra in _list_values(entry.fields.get("extras")):
+    for extra in list_values(entry.fields.get("extras")):
         if isinstance(extra, dict) and isinstance(extra.get("key"), str):
             entry.fields.setdefault(extra["key"], extra.get("value"))
-    start, end = ("".join(entry.read_times(key)) for key in ("temporal_start", "temporal_end"))
+    places = list_values(entry.fields.get("spatial_coverage"))
+    places = [place.get("bbox") or place.get("geom") for place in places if isinstance(place, dict)]
+    periods = list_values(entry.fields.get("temporal_coverage"))
+    periods = [period for period in periods if isinstance(period, dict)]
     return Dataset(
         titles=entry.read_texts("title_translated", "title"),
         descriptions=entry.read_texts("notes_translated", "notes"),
@@ -122,11 +126,16 @@ def _convert_package(entry: _Entry) -> Dataset:
         formats=entry.read_member_texts("resources", "format", "mimetype"),
         issued=entry.read_times("issued", "metadata_created"),
         modified=entry.read_times("modified", "metadata_modified"),
-        periods=[f"{start}/{end}"],
-        geometries=_list_values(entry.fields.get("spatial")),
+        temporal_start=entry.read_times("temporal_start") or _read_member_times(periods, "start"),
+        temporal_end=entry.read_times("temporal_end") or _read_member_times(periods, "end"),
+        geometries=list_values(entry.fields.get("spatial")) or places,
     )
 
 
-def _list_values(value: object) -> list[Any]:
+def _read_member_times(members: list[dict[str, Any]], key: str) -> list[str]:
+    return [str(member[key]) for member in members if member.get(key)]
+
+
+def list_values(value: object) -> list[Any]:
     values = value if isinstance(value, list) else [value]
     return [item for item in values if item is not None and item != ""]

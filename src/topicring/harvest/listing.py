@@ -31,7 +31,7 @@ MAX_RESUME_AGE = 6 * 3600.0  # Since the first page, in seconds.
 _CHANGE_DEFECT = "the catalog changed while it was listed"
 _SCHEMA = """
 PRAGMA synchronous = NORMAL;
-CREATE TABLE IF NOT EXISTS records (source TEXT, line BLOB, error TEXT, is_truncated INTEGER);
+CREATE TABLE IF NOT EXISTS records (source TEXT, line, error, is_truncated, omitted_date);
 CREATE INDEX IF NOT EXISTS records_by_source ON records (source);
 CREATE TABLE IF NOT EXISTS progress (id INTEGER PRIMARY KEY, value BLOB);
 """
@@ -56,6 +56,8 @@ class Listing:
         self.defect: str | None = None  # Why an absent source may still be in the catalog.
         self.invalid_records: list[InvalidRecord] = []
         self.truncated_count = self.resumed_count = 0
+        self.omitted_date_count = 0  # Of records.
+        self.omitted_date_example = ""
         self._catalog = catalog
         self._database = database
         self._sources: set[str] = set()
@@ -70,7 +72,9 @@ class Listing:
         for page in self._fetch_pages(progress, self._sources):
             on_progress("Harvesting", len(self._sources), page.total)
             with self._database:
-                self._database.executemany("INSERT INTO records VALUES (?, ?, ?, ?)", page.records)
+                self._database.executemany(
+                    "INSERT INTO records VALUES (?, ?, ?, ?, ?)", page.records
+                )
                 value = msgspec.msgpack.encode(progress)
                 self._database.execute("REPLACE INTO progress VALUES (0, ?)", [value])
         with self._database:  # The next harvest lists the catalog anew.
@@ -83,13 +87,16 @@ class Listing:
         query = "SELECT source, error FROM records WHERE source IS NULL"
         self.invalid_records = [InvalidRecord(*row) for row in self._database.execute(query)]
         # One page may describe a dataset that another only mentions.
-        for source, line, is_ambiguous, error, is_truncated in self._database.execute(
-            "SELECT source, min(line), min(line) != max(line), min(error), max(is_truncated) "
-            "FROM records WHERE source NOT NULL GROUP BY source"
+        for source, line, is_ambiguous, error, is_truncated, omitted_date in self._database.execute(
+            "SELECT source, min(line), min(line) != max(line), min(error), max(is_truncated), "
+            "min(omitted_date) FROM records WHERE source NOT NULL GROUP BY source"
         ):
             if line and not is_ambiguous:
                 stream.write(line)
                 self.truncated_count += is_truncated
+                if omitted_date:
+                    self.omitted_date_count += 1
+                    self.omitted_date_example = f"{omitted_date} in {source}"
             else:
                 reason = "several different records have this identifier" if line else error
                 self.invalid_records.append(InvalidRecord(source, reason))

@@ -11,7 +11,14 @@ from typing import NamedTuple
 import pyoxigraph
 
 from topicring.files.formats import InvalidFileError
-from topicring.harvest.datasets import Dataset, Page, Record, RecordBuilder, format_label
+from topicring.harvest.datasets import (
+    Dataset,
+    Page,
+    Record,
+    RecordBuilder,
+    format_label,
+    split_interval,
+)
 from topicring.harvest.geometry import parse_schema_shape
 
 # Resolves the relative IRIs of a file, whose sources must not depend on its path.
@@ -93,6 +100,7 @@ class _Graph:
         keywords = self._read_names(nodes, "schema:keywords")
         if len(keywords) == 1:  # schema.org allows one text with commas.
             keywords = list(filter(None, map(str.strip, keywords[0].split(","))))
+        starts, ends = self._read_periods(nodes)
         format_properties = "dct:format", "dcat:mediaType", "schema:encodingFormat"
         return Dataset(
             titles=self._read_texts(nodes, *_TITLE),
@@ -113,18 +121,24 @@ class _Graph:
                 nodes, "dct:issued", "schema:datePublished", "schema:dateCreated"
             ),
             modified=self._read_values(nodes, "dct:modified", "schema:dateModified"),
-            periods=list(self._read_periods(nodes)),
+            temporal_start=starts,
+            temporal_end=ends,
             geometries=list(self._read_geometries(nodes)),
         )
 
-    def _read_periods(self, nodes: list[_Term]) -> Iterator[str]:
-        for period in self._find_objects(nodes, "dct:temporal", "schema:temporalCoverage"):
-            if isinstance(period, _Literal):
-                yield period.text
-            for start in self._read_values([period], "dcat:startDate", "schema:startDate"):
-                yield f"{start}/"
-            for end in self._read_values([period], "dcat:endDate", "schema:endDate"):
-                yield f"/{end}"
+    def _read_periods(self, nodes: list[_Term]) -> tuple[list[str], list[str]]:
+        """Return the starts and the ends."""
+        periods = self._find_objects(nodes, "dct:temporal", "schema:temporalCoverage")
+        intervals = [split_interval(term.text) for term in periods if isinstance(term, _Literal)]
+
+        def read_times(name: str, instant_name: str) -> list[str]:
+            instants = self._find_objects(periods, f"time:{instant_name}")
+            return self._read_values(periods, f"dcat:{name}", f"schema:{name}") or (
+                self._read_values(instants, "time:inXSDDate", "time:inXSDDateTime")
+            )
+
+        starts = read_times("startDate", "hasBeginning") + [start for start, _ in intervals]
+        return starts, read_times("endDate", "hasEnd") + [end for _, end in intervals]
 
     def _read_geometries(self, nodes: list[_Term]) -> Iterator[object]:
         places = self._find_objects(nodes, "dct:spatial", "schema:spatialCoverage")

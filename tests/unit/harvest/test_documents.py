@@ -85,6 +85,42 @@ def test_language_selects_the_texts():
     assert read_metadata([entry]) == {"7": {"title": "Dorsch"}}
 
 
+@pytest.mark.parametrize(
+    ("fields", "expected", "omitted_date"),
+    [
+        ({"issued": 2020, "modified": "R/P1D"}, {"issued": "2020"}, None),
+        ({"temporal": "R/2020-01-15/P1Y"}, {"temporal_start": "2020-01-15"}, None),
+        ({"temporal": "../2020-01"}, {"temporal_end": "2020-01"}, None),
+        ({"temporal": "2020/01/15"}, {}, "'2020/01/15'"),
+        ({"issued": "01/02/2020"}, {}, "'01/02/2020'"),
+        ({"issued": "2020-02-30"}, {}, "'2020-02-30'"),
+    ],
+)
+def test_date_in_another_form_is_omitted_and_named(fields, expected, omitted_date):
+    entries = [{"identifier": "a", "title": "Cod", **fields}]
+    assert read_metadata(entries) == {"a": {"title": "Cod", **expected}}
+    assert read_records(entries)[0].omitted_date == omitted_date
+
+
+def test_ckan_schema_for_dcat_has_its_coverage_in_lists():
+    package = {"id": "a", "title": "Cod", "spatial_coverage": [{"geom": {"coordinates": [1, 2]}}]}
+    package["temporal_coverage"] = [{"start": "2001", "end": "2002"}, {"start": "1999"}]
+    metadata = read_metadata({"success": True, "result": {"count": 1, "results": [package]}})["a"]
+    assert (metadata["temporal_start"], metadata["temporal_end"]) == ("1999", "2002")
+    assert metadata["bbox"] == {"west": 1, "south": 2, "east": 1, "north": 2}
+
+
+def test_json_ld_may_have_a_list_and_a_null_id():
+    dataset = {"@context": "http://schema.org", "@type": "Dataset", "@id": None, "identifier": "a"}
+    dataset |= {"name": "Cod", "keywords": {"@list": ["sea", "fish"]}}
+    assert read_metadata(dataset) == {"a": {"title": "Cod", "keywords": ["fish", "sea"]}}
+
+
+def test_html_in_a_description_is_text():
+    data = SAMPLES["dcat.rdf"].replace(b"Daily extent.", b"<html><body>")
+    assert read_metadata(data)["https://data.example/dataset/ice"]["description"] == "<html><body>"
+
+
 def test_relative_iri_of_a_file_stays_relative():
     data = f'{TURTLE_PREFIXES} <dataset/1> a dcat:Dataset; dct:title "Cod" .'.encode()
     assert read_metadata(data) == {"dataset/1": {"title": "Cod"}}
