@@ -124,6 +124,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [What an export proves, and what a restore may delete](export-proof.md)
 - [Import, export and sync](file-commands.md)
 - [A `sync` that costs what changed](sync-digests.md)
+- [Harvesting a catalog](harvest.md)
 - [Fixed dialects instead of guessing](file-dialects.md)
 - [Starting 1,000 peers on one host](local-launcher.md)
 - [The Python clients](python-client.md)
