@@ -68,3 +68,50 @@ One run, on a quieter machine, where the ramp found 3,058 queries a second, as i
 | Two peers paused | 666 ms; 24% | 152 ms; 0.05% | 150 ms; 0.1% |
 
 At 5x, almost nothing was in time from the second to the fourth second, and the generator fell 308 ms behind.
+
+## Cheaper refusals, and the onset
+
+The generator had been the limit: on one core it fell up to 594 ms behind at 5x. It now runs in several processes. These runs have
+12 peers on 2 cores of a busy machine, one run each. Only the last row is beyond their noise.
+
+| Timely answers over the sustainable rate | Rate | 2x | 5x |
+|---|--:|--:|--:|
+| Before | 2,600 | 55% | 21%, 25% |
+| A refusal is repeated for 5 ms without decoding, and each evicts one request from the onset's burst | 2,600 | 76% | 22%, 20% |
+| Also the cached partners while replicas report a shed level, and the sparser lag samples below | 2,300 | | 72%, 52% |
+| That, with small reads exempt up to 200 ms instead of 120. Not kept. | 2,300 | | 52%, 69% |
+
+A refusal had cost about 63 µs, nearly all in Python, and refusals took 45% of the CPU at 5x. We expected the second row to fix 5x, and it did not.
+Under equal CPU shares a leader has the same refusals as every other peer, and its writes besides, so it lags most. Any report of a shed level had sent all
+calls through the general choice of a member, which is slower and does not spare the leader. The last two rows also have a lower rate, so their gain is an upper bound.
+
+A shed flow now earns credit instead of drawing a random number, so that the short path and the full one admit the same share.
+
+**The lag timer fed the overload.** Once the lag passed 6 ms, each peer woke up to 40 times a second to measure it. With 1,000 peers on one machine,
+each has only 38 requests a second. A sample now follows about 4 requests, and at most 100 ms. A lagging coordinator also ranks no members for a hedge that it
+will not send, and moves a timer that is about to fire for an earlier round. Two rings of 15 peers saturated one core together, with k = 200: the three changes took 0.90 to 1.00 of the
+CPU in five windows near saturation (median 0.96), and 1.01 to 1.02 in two below it. Busy loops on that core caused no lag, because the scheduler prefers processes that sleep.
+
+**Bulk writes did not yield.** With 30 peers on one core, 200 queries a second had no miss. Beside a harvest of 1,000 rows a second, a quarter of them were refused, and
+the harvest kept its full rate. A publisher retries until it passes any random refusal at the entry, so only the leader's pacing can limit it.
+
+## Unequal hosts
+
+On 100 two-core hosts, some with up to 49% of steal time, a query made 24 calls and so nearly always met a saturated host. A crowd of 2,500 queries a second got
+200 timely answers, although the hosts ran enough searches for 1,800. Shed levels are remembered for about a second, and for one peer, which a coordinator calls every 3 to 10 s.
+
+Now every reply reports its sender's lag on a scale of doublings, a coordinator remembers that for the whole host and for tens of seconds, and chooses
+between its two partners by it. The long memory is also the damping: coordinators learn one at a time. Pushing the lag to all partners would have taken about as
+many messages as the searches, and was only calculated.
+
+In the simulator (one region, 80 peers on 16 hosts, seed 0), with the two 10 s windows of each load:
+
+| Missed, %; p99, ms | Load | Without steering | With it |
+|---|--:|---|---|
+| A quarter of the hosts up to 2.5 times slower | 3 | 3.4, 3.5; 591, 424 | 0.6, 0; 350, 229 |
+| | 5 | 12.5, 9.9; 558, 559 | 6.4, 3.9; 618, 435 |
+| | 8 | 21, 20; 627, 546 | 18, 18; 615, 591 |
+| Equal hosts | 5 | 0, 0; 182, 170 | 0, 0; 182, 179 |
+| | 8 | 3.0, 3.3; 482, 452 | 3.4, 3.6; 497, 501 |
+
+When all hosts are saturated it costs a little: 82% of the queries were in time instead of 88%. It was not run on real hosts.

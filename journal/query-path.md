@@ -102,3 +102,26 @@ list), the vector 20 to 40, the hedge timer 25, the response's head 18, decoding
 
 Fewer readers for each range would keep their caches warm: one reader gave 0.78 in a prototype. It needs about 500 calls a second
 for each reader, and so a link from every coordinator to one or two members.
+
+## At 1,000 peers
+
+With 6M `embedding` rows on a 32-core Xeon, 3,000 queries a second took 14.9 cores above idle, at 12.5 peers a query.
+
+| Interpreter | Kernels | Linux | OpenSSL | libc | uvloop | msgspec |
+|--:|--:|--:|--:|--:|--:|--:|
+| 42% | About 23% | 13% | 7% | 6% | 4% | 3% |
+
+Trivial functions such as `PyObject_IsTrue` and `__errno_location` rank high, so the cost is the first touch of each page of code. No Python function
+outside the kernels and TLS has 4%. The [search kernel](leaf-kernel.md#on-a-processor-where-arithmetic-dominates) was the one part with room.
+
+| Tried again on this processor, with 25 to 45 peers on one or two cores | CPU per query |
+|---|---|
+| Debian's interpreter, with profile-guided optimization | 0.99 (0.96 to 1.04) |
+| All writable memory on huge pages, for about 120 MiB more a peer | 0.93 (0.60 to 0.95) |
+| `SCHED_BATCH`, at three loads | 1.00, 0.97, 1.02 |
+| Three times the query rate on the same core | 0.98, above idle |
+
+The last row is why reads were not concentrated on fewer members. A process stays warm only if it runs again within a few milliseconds, which takes one or two readers
+for each range. Each would need 1,000 links, and would use five times the mean CPU. Bounds from what a range really holds were not built either: a write outside them
+would have to reach every coordinator before its acknowledgement. Nor can a crowd's identical queries share answers. A later query may not use a search that began earlier,
+and one entry peer sees the same query only a few times a second.

@@ -9,6 +9,7 @@ import pytest
 
 from topicring.coordinator.admission import Admission, RequestClass, estimate_read
 from topicring.model.errors import OverloadedError
+from topicring.runtime.overload import OverloadMonitor
 from topicring.server.http.clients import ClientResolver
 from topicring.server.http.parsing import RequestParser
 
@@ -136,3 +137,27 @@ def test_repeated_head_skips_the_parser_and_changes_no_response(server, monkeypa
                 is_parsed,
             )
     assert max(server.coordinator.timeouts) <= 1.0
+
+
+def test_refusal_is_repeated_without_admission_until_it_expires(server, admissions, monkeypatch):
+    with socket.create_connection(("127.0.0.1", int(server.url.rpartition(":")[2]))) as client:
+        request, refusing = build_request(b'{"vector": [0, 0, 0]}'), []
+
+        def refuse_request(admission, flow, now):
+            refusing.append(admission)
+            admission._shed_request(flow, "full", now + 3600)
+
+        assert fetch_response(client, request)[0] == 200
+        with monkeypatch.context() as patch:
+            patch.setattr(Admission, "_may_shed_request", lambda *_: True)
+            patch.setattr(Admission, "_check_shed_level", refuse_request)
+            patch.setattr(
+                OverloadMonitor, "shed_level", property(lambda _: 1, lambda *_: None), False
+            )
+            refusal = fetch_response(client, request)
+        assert refusal[0] == 429
+        assert [fetch_response(client, request) for _ in range(3)] == [refusal] * 3
+        assert len(admissions) == 2
+        refusing[0].refusal_expiry = 0.0
+        assert fetch_response(client, request)[0] == 200
+    assert get_admitted_cost(server) == 0
