@@ -8,7 +8,7 @@
 #     queries    Two stages of 3,000 queries a second, without writes.
 #     hot        One stage of peak load, from 10 s after 30% of the queries move to one topic.
 #     RATE,...   One stage for each query rate, with 500 writes a second.
-#     options    Filters and batches, by benchmarks/query_options.py. It takes under 2 minutes.
+#     options    Filters and batches, by benchmarks/query_options.py. It takes about 3 minutes.
 #     churn      20 minutes of peak load with 50% churn an hour, then the count of demotions and
 #                handovers by cause. It needs TIME_LIMIT=2400.
 #     harvest    HARVEST_SECONDS (300) of peak load with that churn, and 5,000 changed realistic rows
@@ -18,7 +18,7 @@
 #
 # PROFILE selects the data, and SAMPLE_SIZE fits the grid to that many other vectors of it.
 # It measures the .venv of the working directory, so run one copy in two checkouts alternately to
-# compare them. It needs jq. The defaults need 32 cores, 160 GiB of memory and 60 GB in TMPDIR.
+# compare them. It needs jq. The defaults need 32 cores, 125 GiB of memory and 60 GB in TMPDIR.
 # With other PEERS, the rates and the harvest's sources are in proportion. BENCH_COMMAND may name
 # another checkout's `topicring`, so that one load generator measures both.
 # A run takes 7 to 10 minutes. TIME_LIMIT is the timeout, in seconds, of all steps but the cleanup.
@@ -148,7 +148,7 @@ for step; do
     queries) run_stages queries $query_rate,$query_rate --write-rate 0 ;;
     hot) run_stages hot $query_rate --hot-share 0.3 --warmup 10 ;;
     options)
-      timeout 180 .venv/bin/python "$(dirname "$0")/query_options.py" "$dir/ring/cluster.json" \
+      timeout 260 .venv/bin/python "$(dirname "$0")/query_options.py" "$dir/ring/cluster.json" \
         --descriptors "$DESCRIPTORS" --profile "$PROFILE" || exit_code=1
       ;;
     churn) run_churn churn 1200 ;;
