@@ -31,6 +31,7 @@ _COMMANDS = {
     "cluster": "cluster:manage_cluster",
     "serve": "serve:serve_peer",
     "doctor": "doctor:diagnose_peer",
+    "stop": "stop:stop_peer",
     "leave": "leave:leave_exchange",
     "recover": "recover:recover_ranges",
     "init": "admin:create_exchange",

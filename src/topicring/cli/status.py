@@ -1,7 +1,9 @@
 """`topicring status`."""
 
 from collections import Counter
+from collections.abc import Callable
 from datetime import UTC, datetime
+from typing import TypeVar
 
 import click
 import msgspec
@@ -11,10 +13,22 @@ from topicring.cli.options import add_client_options
 from topicring.cli.terminal import format_range, print_json, print_line, print_table
 from topicring.client.sync_client import Client
 from topicring.curve.interval import KEY_SPACE_START
-from topicring.model.api import PeerList, PeerState, Ring, RingRange, Status, WorkerStatus
+from topicring.model.api import (
+    STOP_WINDOW,
+    PeerList,
+    PeerState,
+    Ring,
+    RingRange,
+    Status,
+    StopDecision,
+    WorkerStatus,
+)
 from topicring.model.errors import ErrorReason, TopicringError
 from topicring.model.ring import COPY_COUNT
 
+T = TypeVar("T")
+
+_NO_PEERS = PeerList([], [])
 _MAX_PRINTED_REFUSALS = 10
 _MAX_PRINTED_PEERS = 10
 _MIN_DOMAIN_COUNT = 3  # For 5 voters, of which a group can lose 2.
@@ -38,7 +52,7 @@ class RingSummary(msgspec.Struct, frozen=True):
 @click.option(
     "--safe-to-stop",
     is_flag=True,
-    help="Exit with 0 only if the peer's range stays writable without it.",
+    help=f"Exit with 0 only if it is the peer's turn to stop, within {STOP_WINDOW:g} seconds.",
 )
 @add_client_options
 def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: bool) -> None:
@@ -51,21 +65,22 @@ def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: 
     """
     if safe_to_stop and len(client.urls) != 1:
         raise click.UsageError("--safe-to-stop needs exactly one --url: that of the peer to stop")
-    peer_list = _fetch_peers(client)
+    peer_list = _NO_PEERS
+    if as_json or not safe_to_stop:
+        peer_list = _call_unless_unknown(client.get_peers, _NO_PEERS)
     peer, ring = client.get_status(), mark_silent_ranges(client.get_ring(), peer_list)
     is_member = peer.group_id is not None
     summary = summarize_ring(ring, is_member)
-    unsafe_reason = find_unsafe_reason(peer, ring)
+    decision = StopDecision(find_unsafe_reason(peer, ring), reserved=False)
+    if safe_to_stop and decision.reason is None:
+        decision = _call_unless_unknown(client.request_stop, decision)
+    unsafe_reason = decision.reason
     if as_json:
         stop_check = {"safe_to_stop": unsafe_reason is None, "unsafe_reason": unsafe_reason}
         lost_names = {"down_peers": _list_names(peer_list, "down")}
         print_json({"peer": peer, "summary": summary, "ring": ring, **stop_check, **lost_names})
     elif safe_to_stop:
-        print_line(
-            f"{peer.name} is NOT safe to stop: {unsafe_reason}"
-            if unsafe_reason
-            else f"{peer.name} is safe to stop"
-        )
+        print_line(f"{peer.name} {_describe_decision(decision)}")
     else:
         _print_summary(peer, ring, summary, peer_list)
         _print_workers(peer)
@@ -82,13 +97,22 @@ def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: 
         raise click.exceptions.Exit(1)
 
 
-def _fetch_peers(client: Client) -> PeerList:
+def _describe_decision(decision: StopDecision) -> str:
+    if decision.reason:
+        return f"is NOT safe to stop: {decision.reason}"
+    if decision.reserved:
+        return f"is safe to stop within {STOP_WINDOW:g} seconds"
+    return "is safe to stop, unless others stop too: peers of release 0.5.0 take no turns"
+
+
+def _call_unless_unknown(call: Callable[[], T], default: T) -> T:
+    """Return `default` for a peer of release 0.5.0, which lacks the operation."""
     try:
-        return client.get_peers()
+        return call()
     except TopicringError as error:
         if error.reason != ErrorReason.UNKNOWN_PATH:
             raise
-        return PeerList([], [])  # The peer runs release 0.5.0.
+        return default
 
 
 def _list_names(peer_list: PeerList, state: PeerState) -> list[str]:

@@ -19,6 +19,7 @@ from topicring.protocol.membership_messages import (
     MemberStatus,
     MemberStatusReply,
     RecordReply,
+    StopReply,
 )
 from topicring.protocol.method import Sender
 from topicring.protocol.replica_messages import IS_CURRENT, Redirect
@@ -51,6 +52,7 @@ class MembershipService:
         endpoint.register(membership_messages.NOTIFY_REMOVAL, self._handle_removal_notice)
         endpoint.register(membership_messages.GET_FRESH_RECORD, self._handle_record)
         endpoint.register(membership_messages.CLAIM_EDGE, self._handle_claim)
+        endpoint.register(membership_messages.REQUEST_STOP, self._handle_stop_request)
         endpoint.register(GET_CHECKED_FENCES, self._handle_fence_check)
         endpoint.register(IS_CURRENT, self._handle_liveness_probe)
         endpoint.register(
@@ -117,6 +119,14 @@ class MembershipService:
     ) -> ClaimReply | Redirect:
         if leader := self._get_leader(request.group_id):
             return leader.rebalancer.handle_claim(request)
+        return self._replicas.redirect_to_leader(request.group_id)
+
+    async def _handle_stop_request(
+        self, request: membership_messages.StopRequest, sender: Sender
+    ) -> StopReply | Redirect:
+        if leader := self._get_leader(request.group_id):
+            granter = leader.stop_granter
+            return StopReply(await granter.grant_stop(sender.peer.name, request.incarnation))
         return self._replicas.redirect_to_leader(request.group_id)
 
     async def _handle_member_status(

@@ -39,6 +39,7 @@ MAX_ITEM_BYTES = 256 << 10
 DEFAULT_READ_TIMEOUT = 2.0
 DEFAULT_WRITE_TIMEOUT = 15.0
 MAX_TIMEOUT = 300.0
+STOP_WINDOW = 30.0  # A peer must begin its stop within this time of a `StopDecision`.
 
 
 Conditions = dict[str, Any]
@@ -483,6 +484,18 @@ class Status(WorkerStatus, frozen=True):
 
     workers: list[WorkerStatus] = []  # All that run, with `serve --workers`.
     stopped_workers: dict[str, str] = {}  # Why, by name.
+
+
+class StopDecision(Struct, frozen=True):
+    """With a null `reason`, the peer may stop within 30 seconds, with all its workers.
+
+    `reserved` is false while its group has a peer of release 0.5.0, so that others may stop too.
+    `final` means that waiting does not help.
+    """
+
+    reason: str | None
+    reserved: bool = True
+    final: bool = False
 
 
 class ProbeResponse(Struct, frozen=True):

@@ -84,7 +84,19 @@ class RowVerdict(msgspec.Struct, array_like=True, tag=102, forbid_unknown_fields
     majority_hash: RowHash
 
 
-Annotation = RowCheck | RowVerdict  # These change no replicated state.
+class StopGrant(msgspec.Struct, array_like=True, frozen=True, forbid_unknown_fields=True):
+    name: str
+    incarnation: int  # Of the process that may stop.
+    expiry: float  # On the median of the voters' wall clocks.
+
+
+class StopGrants(msgspec.Struct, array_like=True, tag=103, forbid_unknown_fields=True):
+    """Replaces all earlier grants: see `membership.stop_grants`. From protocol version 6 on."""
+
+    grants: tuple[StopGrant, ...]
+
+
+Annotation = RowCheck | RowVerdict | StopGrants  # A log that lacks these has lost no data.
 
 
 class MergedRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):

@@ -93,6 +93,15 @@ class ClaimReply(msgspec.Struct, array_like=True, tag=1):
     records: tuple[RangeRecord, ...]  # Of the present owners of the requested `interval`.
 
 
+class StopRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    group_id: GroupId
+    incarnation: int
+
+
+class StopReply(msgspec.Struct, array_like=True, tag=1):
+    obstacle: str | None  # None if the sender has a grant.
+
+
 class CpuReport(msgspec.Struct, array_like=True):
     lag: float  # The mean seconds by which the event loop runs a timer late.
     spare_cpu: float  # Of the host: the rate of `Runtime.get_spare_cpu_time`.
@@ -122,6 +131,10 @@ GET_FRESH_RECORD: Method[GroupId, RecordReply | Redirect] = Method(
 )
 CLAIM_EDGE: Method[ClaimRequest, ClaimReply | Redirect] = Method(
     56, ClaimRequest, ClaimReply | Redirect, may_forward=True
+)
+# Needs protocol version 6 on the whole group.
+REQUEST_STOP: Method[StopRequest, StopReply | Redirect] = Method(
+    255, StopRequest, StopReply | Redirect
 )
 # Whether the receiver can open a new connection to the sender.
 DIAL_BACK: Method[None, bool] = Method(66, None, bool)

@@ -20,7 +20,7 @@ from topicring.index.row_hash import RowHasher
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import PeerInfo, generate_id
 from topicring.model.versions import PROTOCOL_VERSION_6
-from topicring.protocol.commands import RowCheck, RowHash, RowVerdict, encode_command
+from topicring.protocol.commands import Annotation, RowCheck, RowHash, RowVerdict, encode_command
 from topicring.protocol.method import Method
 from topicring.raft.driver.log import ReplicatedLog
 from topicring.replica.context import ReplicaContext
@@ -86,10 +86,11 @@ class RowVerifier:
     async def close(self) -> None:
         await self._tasks.close()
 
-    def record_command(self, command: RowCheck | RowVerdict) -> None:
+    def record_command(self, command: Annotation) -> None:
         """Call as `command` is applied."""
         if isinstance(command, RowCheck):
             self._start_check(command.id)
+        if not isinstance(command, RowVerdict):
             return
         self._finished_at = self._context.runtime.get_time()
         if (check := self._check) and check.id == command.check_id:

@@ -13,6 +13,8 @@ from topicring.health.survey import Surveyor
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.membership.reservation import FounderReservation
 from topicring.membership.service import MembershipService
+from topicring.membership.stop_request import request_stop
+from topicring.model.api import StopDecision
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
@@ -137,6 +139,10 @@ class Peer:
         """Leave the exchange permanently. Call `stop` afterwards."""
         await self.membership.leave()
         self.gossip.roster.report_departure()
+
+    async def request_stop(self) -> StopDecision:
+        """Ask the group for this peer's turn to `stop`."""
+        return await request_stop(self._context, self.membership.replica)
 
     async def wait_for_fatal_error(self) -> TopicringError:
         return await self.membership.wait_for_fatal_error()

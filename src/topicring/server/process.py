@@ -66,6 +66,7 @@ LOADING_MESSAGE = "loading the kernels; the first start compiles them, for up to
 
 # The certificate of the credentials file may be outdated, so an ordinary start never presents it.
 _ISSUED_CERTIFICATE_DELAY = 1.0
+_STOP_SIGNAL_DELAY = 0.05
 _BOOT_ID_PREFIX_LENGTH = 8  # Every range record repeats it for each member.
 
 
@@ -360,6 +361,19 @@ class _PeerProcess:
         async def leave_exchange(arguments: dict[str, Any]) -> int | None:
             leave = functools.partial(self._leave_exchange, peer, disk)
             await (worker.leave_host(leave) if worker else leave())
+            return register_client(arguments)
+
+        async def stop_host(arguments: dict[str, Any]) -> dict[str, object]:
+            decision = await inspection.request_host_stop()
+            if decision.reason:
+                return {"decision": decision}
+            # The reply is written first.
+            pid = os.getppid() if worker else os.getpid()
+            asyncio.get_running_loop().call_later(_STOP_SIGNAL_DELAY, os.kill, pid, signal.SIGTERM)
+            return {"decision": decision, "pid": register_client(arguments)}
+
+        def register_client(arguments: dict[str, Any]) -> int | None:
+            """Return the pid that the client waits for, or None if this process waits for it."""
             if not _may_exit_kill_client(arguments.get("client_pid"), self._first_parent_pid):
                 return os.getppid() if worker else os.getpid()
             with suppress(KeyError, psutil.NoSuchProcess):
@@ -380,6 +394,7 @@ class _PeerProcess:
 
         handlers: dict[str, CommandHandler] = {
             "leave": leave_exchange,
+            "stop": stop_host,
             "get-removal-obstacle": get_removal_obstacle,
             "doctor": run_checks,
             **inspection.create_worker_commands(),
@@ -389,7 +404,7 @@ class _PeerProcess:
                 arguments.get("plan_id", "")
             ),
         }
-        return ControlServer(self._settings.data_directory, handlers, {"leave", "doctor"})
+        return ControlServer(self._settings.data_directory, handlers, {"leave", "stop", "doctor"})
 
     def _reload_certificates(self) -> None:
         for context in self._tls_contexts.values():

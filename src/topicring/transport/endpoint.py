@@ -252,6 +252,12 @@ class Endpoint:
         remote = self._remotes.get(name)
         return None if remote is None else remote.channels[False].link
 
+    def get_incarnation(self, name: str) -> int | None:
+        """Return that of the last process of the peer `name` that had a link, if it is known."""
+        if name == self.local.name:
+            return self.incarnation
+        return None if (remote := self._remotes.get(name)) is None else remote.incarnation
+
     def is_connected(self, peer: PeerInfo) -> bool:
         return self.get_link(peer.name) is not None or peer.name == self.local.name
 

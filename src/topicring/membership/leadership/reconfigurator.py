@@ -23,6 +23,7 @@ from topicring.balancing.spread import count_voter_slots
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.peer_limit import check_peer_limit
+from topicring.membership.stop_grants import count_remaining_voters, list_active_grants
 from topicring.model.errors import (
     InvalidRequestError,
     OutcomeUnknownError,
@@ -107,7 +108,7 @@ class Reconfigurator:
         self._leave_expiries = {
             member_id: expiry for member_id, expiry in self._leave_expiries.items() if expiry > now
         }
-        states = []
+        states, stopping_names = [], self._list_stopping_names()
         for member in self._log.configuration.members:
             health = self._log.get_member_health(member.id)
             reported = health.reported_impairment
@@ -119,7 +120,8 @@ class Reconfigurator:
                 impairment=health.impairment,
                 impaired_duration=health.impaired_duration,
                 is_on_probation=health.probation_duration < PROBATION_DURATION,
-                avoids_leading=reported is not None and reported.affects_only_leaders,
+                avoids_leading=member.peer.name in stopping_names
+                or (reported is not None and reported.affects_only_leaders),
                 is_lagging=health.is_lagging,
                 is_unsuitable=member.peer.name in self._unsuitable_names,
             )
@@ -324,7 +326,13 @@ class Reconfigurator:
 
     def _plan_members(self, states: Sequence[MemberState]) -> tuple[Member, ...] | None:
         own_id = self._replica.identity.member_id
-        return plan_members(states, own_id, self._is_only_group(), self._is_splitting)
+        names = self._list_stopping_names()
+        can_shrink = not names or count_remaining_voters(states, names) >= COPY_COUNT
+        can_shrink &= self._is_only_group()
+        return plan_members(states, own_id, can_shrink, self._is_splitting)
+
+    def _list_stopping_names(self) -> list[str]:
+        return [grant.name for grant in list_active_grants(self._context, self._replica)]
 
     async def confirm_states(self, voter_ids: set[MemberId]) -> list[MemberState] | None:
         """Return the states once each of `voter_ids` has synced a new entry, or is unhealthy."""

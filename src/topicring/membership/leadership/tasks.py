@@ -6,6 +6,7 @@ from topicring.health.member_health import HealthMonitor
 from topicring.membership.leadership.publisher import RecordPublisher
 from topicring.membership.leadership.rebalancer import Rebalancer
 from topicring.membership.leadership.reconfigurator import Reconfigurator
+from topicring.membership.leadership.stop_granter import StopGranter
 from topicring.membership.leadership.transfer import LeadershipTransfer
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
@@ -30,6 +31,7 @@ class LeaderTasks:
         self.rebalancer = Rebalancer(
             context, gossip.range_map, replica, self.reconfigurator, self.publisher
         )
+        self.stop_granter = StopGranter(context, replica, self.reconfigurator)
         leadership_transfer = LeadershipTransfer(context, replica, self.reconfigurator, health)
         self._tasks = TaskSet()
         self._tasks.spawn(self.reconfigurator.probe_while_idle())

@@ -13,6 +13,7 @@ from topicring.protocol.commands import (
     DictionaryChange,
     Eviction,
     FloorCorrection,
+    StopGrants,
     StrictEviction,
     Takeover,
     Write,
@@ -172,6 +173,8 @@ def apply_command(state: RangeState, command: DecodedCommand, index: int) -> obj
     if isinstance(command, Write):
         return (state.apply_merged_write if command.requests else state.apply_write)(command, index)
     if isinstance(command, Annotation):
+        if isinstance(command, StopGrants):
+            state.stop_grants = command.grants
         return None
     if isinstance(command, Eviction):
         if state.can_evict_records(command.last_issue_time_ms):

@@ -9,7 +9,7 @@ from topicring.curve.interval import Interval
 from topicring.index.compression import Dictionary
 from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest
-from topicring.protocol.commands import Write
+from topicring.protocol.commands import StopGrant, Write
 from topicring.protocol.request_records import RecordRows
 from topicring.protocol.steps import Handoff, Incoming, Outgoing, SourcePhase
 from topicring.replica.state.history import MAX_RECORD_ROWS, NOT_APPLIED, RequestHistory
@@ -30,6 +30,7 @@ class RangeState:
         self.outgoing: Outgoing | None = None
         self.incoming: Incoming | None = None
         self.dictionary: Dictionary | None = None  # That of the log's next sealed payloads.
+        self.stop_grants: tuple[StopGrant, ...] = ()
         self.table = DescriptorTable(manifest)
         self.history = RequestHistory()
 

@@ -15,6 +15,7 @@ from topicring.index.capture import TableCapture
 from topicring.index.compression import load_dictionary
 from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest
+from topicring.protocol.commands import StopGrant
 from topicring.protocol.request_records import TimeSpan, group_records
 from topicring.protocol.steps import Incoming, Outgoing
 from topicring.replica.state.history import RequestHistory
@@ -39,6 +40,7 @@ class _Header(msgspec.Struct):
     last_write_index: int = 0
     history_counts: tuple[int, int] | None = None  # Of its chunks and files. None in a stream.
     dictionary: tuple[bytes, float] | None = None
+    stop_grants: tuple[StopGrant, ...] = ()
 
 
 class RangeCapture:
@@ -58,6 +60,7 @@ class RangeCapture:
             state.history.evicted_spans,
             recovery_floor=state.history.recovery_floor,
             last_write_index=state.last_write_index,
+            stop_grants=state.stop_grants,
             dictionary=(each.data, each.ratio) if (each := state.dictionary) else None,
         )
 
@@ -151,7 +154,7 @@ def _read_header(manifest: Manifest, chunks: Iterator[bytes]) -> tuple[RangeStat
     header = msgspec.msgpack.decode(first, type=_Header)
     state.interval, state.generation = header.interval, header.generation
     state.outgoing, state.incoming = header.outgoing, header.incoming
-    state.last_write_index = header.last_write_index
+    state.last_write_index, state.stop_grants = header.last_write_index, header.stop_grants
     state.dictionary = load_dictionary(*header.dictionary) if header.dictionary else None
     _restore_floors(state, header)
     return state, header

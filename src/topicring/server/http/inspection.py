@@ -1,5 +1,6 @@
 """The operations that a peer answers from its own state, and the web page's files."""
 
+import asyncio
 import errno
 import functools
 from importlib import resources
@@ -7,6 +8,7 @@ from importlib import resources
 import msgspec
 import psutil
 
+from topicring.membership.stop_request import REQUEST_TIMEOUT
 from topicring.model import api
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError
 from topicring.model.worker_names import parse_worker_name
@@ -53,6 +55,7 @@ class InspectionHandlers:
         return {
             "get-status": lambda arguments: self._describe_status(arguments["has_memory"]),
             "get-metrics": export_metrics,
+            "request-stop": lambda _: self._peer.request_stop(),
         }
 
     async def describe_host(self, has_memory: bool = False) -> api.Status:
@@ -70,6 +73,25 @@ class InspectionHandlers:
         statuses.sort(key=lambda status: parse_worker_name(status.name))
         return msgspec.structs.replace(statuses[0], workers=[*statuses], stopped_workers=reasons)
 
+    async def request_host_stop(self) -> api.StopDecision:
+        """Ask the groups of all workers. A grant that goes unused expires."""
+        if (worker := self._worker) is None:
+            return await self._peer.request_stop()
+        results, own_decision = await asyncio.gather(
+            worker.call_workers("request-stop", REQUEST_TIMEOUT + 1), self._peer.request_stop()
+        )
+        decisions: dict[str, api.StopDecision] = {worker.name: own_decision}
+        for name, result in results.items():
+            decisions[name] = (
+                api.StopDecision(f"it {result}")
+                if isinstance(result, TopicringError)
+                else msgspec.convert(result, api.StopDecision)
+            )
+        for name, decision in sorted(decisions.items(), key=lambda item: not item[1].final):
+            if decision.reason:
+                return msgspec.structs.replace(decision, reason=f"worker {name}: {decision.reason}")
+        return api.StopDecision(None, all(decision.reserved for decision in decisions.values()))
+
     def list_operations(self) -> list[Operation]:
         return [
             Operation("ring", "GET", "/v1/ring", self._get_ring, "local", api.Ring),
@@ -83,6 +105,9 @@ class InspectionHandlers:
                 "local",
                 api.Status,
                 parameters=("memory", "timeout_ms"),
+            ),
+            Operation(
+                "stop_grant", "POST", "/v1/stop-grant", self._grant_stop, "local", api.StopDecision
             ),
             Operation("livez", "GET", "/livez", self._check_live, "local", api.ProbeResponse),
             Operation("readyz", "GET", "/readyz", self._check_ready, "local", api.ProbeResponse),
@@ -122,6 +147,10 @@ class InspectionHandlers:
                 ) from error
             pss_bytes = memory.pss
         return describe_status(self._peer, pss_bytes, self._metrics.compute_mean_fanout())
+
+    async def _grant_stop(self, call: RoutedRequest) -> Response:
+        """Take this peer's turn to stop, if its group can do without it. It stops nothing."""
+        return Response(encode_json(await self.request_host_stop()))
 
     async def _check_live(self, call: RoutedRequest) -> Response:
         """Succeed while the process serves HTTP."""

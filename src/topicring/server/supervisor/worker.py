@@ -152,7 +152,9 @@ class Worker:
         finally:
             self._table.is_host_leaving = self.has_left
 
-    async def call_workers(self, command: str, **arguments: Any) -> dict[str, Any]:
+    async def call_workers(
+        self, command: str, timeout: float = _CALL_TIMEOUT, **arguments: Any
+    ) -> dict[str, Any]:
         """Return each other worker's result of `command` by name, or else a `TopicringError`."""
         reasons = self._find_unavailable_workers()
 
@@ -160,7 +162,7 @@ class Worker:
             if number in reasons:
                 return UnavailableError(reasons[number])
             try:
-                async with asyncio.timeout(_CALL_TIMEOUT):
+                async with asyncio.timeout(timeout):
                     control_address = self._table.get_slot(number).control_address
                     return await call_command(control_address, command, **arguments)
             except (TopicringError, TimeoutError):
