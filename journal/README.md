@@ -53,6 +53,9 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Failure detection: split votes, stalls and slow members](failure-detection.md)
 - [Group size: 5, 10 or 20](group-size.md)
 - [Health is progress](health.md)
+- [Listing lost peers without steady traffic](peer-roster.md)
+- [Taking turns to stop](planned-stops.md)
+- [Logging slow requests](slow-request-log.md)
 - [The cost of an idle peer](idle-cost.md)
 - [Member ids in place of recovering members](member-ids.md)
 - [Noticing a memory snapshot](memory-snapshots.md)

@@ -16,7 +16,7 @@ import msgspec
 from topicring.gossip.range_map import RangeMap
 from topicring.model.errors import TopicringError
 from topicring.model.impairment import Impairment
-from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.model.ring import GroupId, MemberId, PeerInfo, RangeRecord
 from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.gossip_messages import GET_ROSTER, REPORT_PRESENCE, Presence, RosterEntry
 from topicring.protocol.method import Sender
@@ -37,6 +37,7 @@ DETECTION_DELAY = 5.0
 REPORT_PRECEDENCE = 60.0
 MAX_CLOCK_LEAD = 3600.0  # A later entry is from a wrong clock, and would outrank all true ones.
 STARTUP_FETCH_COUNT = 2
+MAX_SKIPPED_ROUNDS = 5  # Few changes of health leave the map's structure as it is.
 DEPARTURE_RECIPIENT_COUNT = 3
 DEPARTURE_TIMEOUT = 1.0
 GATEWAY_REPORT_INTERVAL = 5.0
@@ -45,6 +46,9 @@ GATEWAY_ANNOUNCEMENT_INTERVAL = 86400.0
 CALL_TIMEOUT = 3.0
 SAVE_INTERVAL_PER_RANGE = 0.5  # Each save is an fsync, and a large ring changes all the time.
 MIN_FREE_BYTES = 4 << 20  # The disk's reserve is for fences and revocations.
+
+# The group, generation and configuration, whether it has a leader, and its silent members.
+_HealthKey = tuple[GroupId, int, int, bool, tuple[MemberId, ...]]
 
 
 class Roster:
@@ -59,7 +63,8 @@ class Roster:
         self._disk = disk
         self._range_map = range_map
         self._tasks = TaskSet(is_critical=False)
-        self._observed: list[tuple[RangeRecord, bool]] = []  # With whether it was leaderless.
+        self._observed: dict[_HealthKey, RangeRecord] = {}
+        self._revision = -1  # The map's structure revision, as of `_observed`.
         self._round_time: float | None = None  # The wall time at which the map was last compared.
         self._round_count = 0
         self._is_dirty = False
@@ -91,7 +96,9 @@ class Roster:
             self._round_count += 1
             if self._round_count <= STARTUP_FETCH_COUNT:
                 self._tasks.spawn(self.fetch_entries(partner))
-            self._observe_map()
+            is_due = self._round_count % MAX_SKIPPED_ROUNDS == 0
+            if is_due or self._revision != self._range_map.structure_revision:
+                self._observe_map()
             self._round_time = self._runtime.get_wall_time()
         if is_gateway and now >= self._next_report_time and not self._departure_calls:
             self._report_to_monitor(now)
@@ -132,19 +139,24 @@ class Roster:
     def _observe_map(self) -> None:
         if self._round_time is None:
             return  # The map may have only the record of this peer's own disk.
+        self._revision = self._range_map.structure_revision
         leaderless_ids, previous = self.find_leaderless_ids(), self._observed
-        records = self._range_map.get_records()
-        self._observed = [(record, record.group_id in leaderless_ids) for record in records]
-        if list(map(_get_health_key, previous)) == list(map(_get_health_key, self._observed)):
-            self._remove_old_entries()
+        current = self._observed = {
+            _get_health_key(record, record.group_id in leaderless_ids): record
+            for record in self._range_map.get_records()
+        }
+        self._remove_old_entries()
+        if current.keys() == previous.keys():
             return
-        live = _find_live_peers(self._observed)
+        live = {peer.name for peer in _list_live_peers(current.items())}
+        replaced = [(key, record) for key, record in previous.items() if key not in current]
+        added = [(key, record) for key, record in current.items() if key not in previous]
         last_seen = self._round_time - DETECTION_DELAY
-        lost = [peer for name, peer in _find_live_peers(previous).items() if name not in live]
+        lost = [peer for peer in _list_live_peers(replaced) if peer.name not in live]
         if self._round_count > STARTUP_FETCH_COUNT:  # Otherwise another peer knows a better time.
             lost += [
                 member.peer
-                for record, _ in previous + self._observed
+                for _, record in replaced + added
                 for member in record.members + record.absent_members
                 if member.peer.name not in live and member.peer.name not in self.entries
             ]
@@ -153,7 +165,6 @@ class Roster:
             if name in live and (not entry.reporter or _rank_entry(entry)[0] < last_seen):
                 del self.entries[name]
                 self._is_dirty = True
-        self._remove_old_entries()
 
     def _remove_old_entries(self) -> None:
         cutoff = self._runtime.get_wall_time() - RETENTION
@@ -164,7 +175,8 @@ class Roster:
 
     def _list_linked_members(self) -> list[PeerInfo]:
         """Return those that can announce a report, in an order that spreads the reports."""
-        live = _find_live_peers((record, False) for record in self._range_map.get_records())
+        records = self._range_map.get_records()
+        live = {peer.name for peer in _list_live_peers((_get_health_key(r), r) for r in records)}
         endpoint = self._endpoint
         peers = [
             peer
@@ -223,22 +235,23 @@ def _rank_entry(entry: RosterEntry) -> tuple[float, int]:
     return entry.last_seen + (REPORT_PRECEDENCE if entry.reporter else 0.0), entry.presence
 
 
-def _get_health_key(observation: tuple[RangeRecord, bool]) -> tuple[object, ...]:
-    record, is_leaderless = observation
-    health = record.sequence > 0, record.load.unreachable_ids, record.load.impairments
-    return record.group_id, record.version[:2], health, is_leaderless
-
-
-def _find_live_peers(observations: Iterable[tuple[RangeRecord, bool]]) -> dict[str, PeerInfo]:
-    """Only a leader's record counts: a restarted follower's may be of an old checkpoint.
+def _get_health_key(record: RangeRecord, is_leaderless: bool = False) -> _HealthKey:
+    """Only a leader's record shows live peers: a restarted follower's may be of an old checkpoint.
 
     A new leader lists a member that it has never heard as catching up.
     """
-    peers: dict[str, PeerInfo] = {}
-    for record, is_leaderless in observations:
-        if record.sequence and not is_leaderless:
-            load = record.load
-            excluded_ids = {key for key, kind in load.impairments if kind is Impairment.CATCHING_UP}
-            excluded_ids.update(load.unreachable_ids)
-            peers |= {m.peer.name: m.peer for m in record.members if m.id not in excluded_ids}
-    return peers
+    excluded_ids = record.load.unreachable_ids
+    if impairments := record.load.impairments:
+        excluded_ids += tuple(key for key, kind in impairments if kind is Impairment.CATCHING_UP)
+    has_leader = record.sequence > 0 and not is_leaderless
+    return record.group_id, record.generation, record.configuration_index, has_leader, excluded_ids
+
+
+def _list_live_peers(observations: Iterable[tuple[_HealthKey, RangeRecord]]) -> list[PeerInfo]:
+    return [
+        member.peer
+        for (*_, has_leader, excluded_ids), record in observations
+        if has_leader
+        for member in record.members
+        if member.id not in excluded_ids
+    ]
