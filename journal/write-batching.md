@@ -64,6 +64,26 @@ writes changed nothing. Measure this on an idle machine.
 | Appends of up to 16 KiB count as routine | Dropped: 452 against 457. |
 | A hold ends at 20 writes, instead of 20 ms after the 24th | Dropped: 1,974 and 1,274 writes a second against 2,010 and 1,532, with 128 writers that wait for replies and 5 peers. |
 
+## A hold must earn its latency
+
+On 1,000 peers, the period of 2.5 ms for each member raised the write p99 from 12 to 61 ms, and saved little at 10 writes a second. A re-harvest without queries took 12.9 cores,
+because only a range with queries held bulk writes for 1 s.
+
+| Rule | Reason |
+|---|---|
+| A small write is held for 25 ms, if at least half a further write is expected in that time | A hold of T at rate λ leaves 1 / (1 + λT) of the appends. So it saves a third from 20 writes a second, and a group with 10 does not wait. A busy host still extends T to 0.25 s. |
+| Only a gap of 1 s discards the estimate of the rate | A gap of two periods did. The estimate then came from the short gaps alone, which is why quiet groups held. |
+| A hold needs a recent overlap of two writes | It replaces a backoff after each hold that nothing joined. At 25 writes a second half of the holds are such, and by arithmetic the backoff left a saving of 12%. |
+| A hold is also tried for every 128th lone write, and when the period doubles | Evenly spaced writers never overlap. A simulator test found that. |
+| Silence ends no hold while earlier writes are uncommitted | Writes that arrive in one loop iteration have gaps of zero, so at 2,000 a second the holds ended at once. Counting the silence from the last reply instead made 64 writers 1.7 times slower in the unit test. |
+| A bulk write is held for 1 ms for each peer of the ring, up to 1 s | Each request wakes every peer. A fixed 1 s would halve a small ring's loader that has 4 batches in flight (reasoned). |
+
+The writes of one hold also [share an entry](merged-entries.md).
+
+## Against release 0.5.0
+
+RESULTS
+
 ## Selected syncs never started on a slow disk
 
 The selection needed 3 followers that had synced when an entry became durable. If fsyncs are slower than the learners' replies, the leader and 2 followers make it durable first. All 5 voters then

@@ -51,6 +51,25 @@ A member that is behind gets the same share of the link as one that is not, so i
   above that which is not the leader's own queue still shrinks the window to 64 KiB for each round.
 - **Every `overloaded` refusal as final.** The limits on deduplication records are token buckets, and rely on the coordinator's retry. Only the queue's refusal is final.
 
+## Queries before bulk writes
+
+On 30 peers and one core, 200 queries a second had no miss. A re-harvest beside them kept its whole rate, and a quarter of the queries were refused: entry peers shed
+by probability, and a publisher retries until it passes. So the leader of a range with queries now halves its bulk rate every 1.5 s while its loop lags by 7 ms, which is
+below the 12 ms at which reads are shed. Paced writes leave in bursts of up to 1 s. One by one, half of the rows would take 7 times the appends.
+
+PACING
+
+## Handovers under load
+
+A re-harvest that overloaded 1,000 peers on one machine caused 67 handovers, each of which made writes unknown and reads slower.
+
+| Cause | Count | Change |
+|---|--:|---|
+| `cpu_starved` | 34 | One timer that has waited 0.4 s for a core ends a leadership, unless the voters are known to be starved too. That comparison began only after 3 s of steady lag. A leader with writes and a full host now asks its voters every 10 s. |
+| `slow_disk` | 33 | On such a host, a late sync counts as load, like a late append, until one write has taken 10 s. |
+
+A simulator test of each fails without its change.
+
 ## Known issues
 
 | | Change |
