@@ -43,7 +43,7 @@ def test_busy_host_extends_the_batching_period():
     for time, busy_time in [(100, 90), (100.5, 90.5), (102, 92), (104, 93.35), (106, 94)]:
         runtime.get_time.return_value, runtime.get_host_busy_time.return_value = time, busy_time
         periods.append(policy.get_small_period())
-    assert periods == pytest.approx([0.025, 0.025, 0.25, 0.125, 0.025])
+    assert periods == pytest.approx([0.025, 0.025, 0.4, 0.175, 0.025])
 
 
 def test_bulk_rate_falls_while_the_loop_lags_and_recovers_afterwards():

@@ -51,7 +51,7 @@ _MAINTENANCE_INTERVAL = 30.0
 _FOLLOWER_RETENTION_BYTES = 16 << 20
 _MAX_UNTRIMMED_BYTES = 64 << 10
 # With cold caches, applying several entries costs little more than applying one. So those that
-# short appends commit wait for the next heartbeat, or for a reader. Every read checks all of them.
+# an append commits wait for a heartbeat without entries, or for a reader. Every read checks them.
 _MAX_DEFERRED_ENTRIES = 8
 UNCONFIRMED_ID = "the replica is closed, or has just stalled or had its wall clock stepped"
 
@@ -322,7 +322,10 @@ class Driver:
                 self._poller.check_polls()
         if append.needs_reply:
             self._messenger.send_messages([(leader_id, node.follower.build_status(now), False)])
-        if applier.applied_index < append.commit_index:
+        unapplied_count = append.commit_index - applier.applied_index
+        if unapplied_count >= (
+            _MAX_DEFERRED_ENTRIES if append.entries and append.is_low_latency else 1
+        ):
             applier.apply_batch()
             self._flushed_at = self._runtime.get_time()
             self._changed.notify_satisfied()

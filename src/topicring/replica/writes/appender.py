@@ -28,7 +28,7 @@ from topicring.raft.driver.log import ReplicatedLog
 from topicring.replica.state.machine import RangeMachine
 from topicring.transport.calls import fail_future, resolve_future
 
-MIN_MERGED_COUNT = 3  # Two entries cost no more than the code that merges them.
+MIN_MERGED_COUNT = 2
 
 
 class _WaitingWrite(NamedTuple):

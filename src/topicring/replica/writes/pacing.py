@@ -21,9 +21,9 @@ SMALL_BATCHING_PERIOD = 0.025
 BULK_BATCHING_PERIOD_PER_PEER = 0.001
 # A leader holds small writes for longer as CPU becomes scarce: between these lags of its event
 # loop, or these busy shares of its host. See journal/write-batching.md.
-MAX_SMALL_BATCHING_PERIOD = 0.25
+MAX_SMALL_BATCHING_PERIOD = 0.4  # After 0.5 s, a caller probes its link.
 SHORTAGE_LAGS = 0.004, 0.007
-SHORTAGE_BUSY_SHARES = 0.5, 0.85
+SHORTAGE_BUSY_SHARES = 0.5, 0.9
 HOST_LOAD_PERIOD = 1.0
 
 # While a group answers queries, bulk entries get about a tenth of each member's event loop, and
