@@ -71,7 +71,7 @@ class WriteBuffer:
     def delete_row(self, key: bytes, payload_prefix: bytes) -> int:
         """Delete the live `key` if its payload starts with `payload_prefix`; return the outcome."""
         batch, row = self.find_row(key)
-        if not batch.payloads.startswith(payload_prefix, *batch.offsets[row : row + 2].tolist()):
+        if not batch.payloads.startswith(payload_prefix, *batch.get_payload_span(row)):
             return OUTCOME_FORBIDDEN
         del self.live_rows[key]
         return OUTCOME_DELETED

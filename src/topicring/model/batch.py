@@ -156,6 +156,9 @@ class DescriptorBatch(msgspec.Struct, frozen=True, gc=False):
         start = range(0, len(self.key_data), KEY_BYTES)[index]
         return self.key_data[start : start + KEY_BYTES]
 
+    def get_payload_span(self, index: int) -> tuple[int, int]:
+        return _SPAN.unpack_from(self.offset_data, index * _UINT32.size)
+
     def take(self, indices: Sequence[int] | NDArray[np.integer[Any]]) -> "DescriptorBatch":
         rows = np.asarray(indices, np.intp)
         starts, stops = self.offsets[:-1][rows], self.offsets[1:][rows]

@@ -1,6 +1,7 @@
 """Registrations and deletions. A batch is validated as a whole before any of it is written."""
 
 import asyncio
+import functools
 import reprlib
 from collections.abc import Sequence
 
@@ -37,6 +38,7 @@ from topicring.trust.tokens import Claims, TokenVerifier
 _REGISTER_DECODER = msgspec.json.Decoder(api.RegisterRequest, float_hook=parse_number)
 _BATCH_REGISTER_DECODER = BatchDecoder(api.BatchRegisterRequest, "descriptors")
 _BATCH_DELETE_DECODER = BatchDecoder(api.BatchDeleteRequest, "ids")
+_MAX_INLINE_JOIN_BYTES = 4 << 20  # Copying them into new pages takes about 3 ms.
 _FORBIDDEN_MESSAGE = "only the descriptor's publisher or an administrator can delete it"
 
 
@@ -174,8 +176,11 @@ class WriteHandlers:
                 return Response(encode_json(api.BatchResponse([])))
             slices.append(self._build_batch(call, request.descriptors, first_index))
             await self._yield_to_loop()
-        batch = DescriptorBatch.concatenate(slices, self._manifest.dimensions)
-        del slices
+        join = functools.partial(DescriptorBatch.concatenate, slices, self._manifest.dimensions)
+        # A large `bytes.join` releases the GIL. A worker could be busy with a merge for seconds.
+        is_large = call.body_bytes > _MAX_INLINE_JOIN_BYTES
+        batch = await call.runtime.run_disk_read(join) if is_large else join()
+        slices.clear()
         outcomes = await self._register_rows(call, batch)
         return await self._report_outcomes(batch.key_data, outcomes, is_deletion=False)
 
