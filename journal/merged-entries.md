@@ -54,6 +54,11 @@ No commit or lease rule changes. A property test compares a merged entry with se
 
 Each figure is one run on shared cores. [The batching entry](write-batching.md#against-release-050) has the alternating runs.
 
+## Stalls on large batches
+
+A batch of 32 MB held the entry peer's loop for 31 ms of CPU while it joined its slices, which a thread now does. The leader then compressed 16 chunks in one iteration, for up to 47 ms, and now takes
+one in each. The longest stall left has 17 ms of CPU. A load of tiny rows took 73,000 and 65,000 a second with that limit, and 82,000 and 60,000 without.
+
 ## Wrong guesses
 
 - **That an entry costs 25 µs.** It took 60 in a warm loop, in about 45 calls, of which none had over a tenth.

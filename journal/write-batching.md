@@ -82,7 +82,24 @@ The writes of one hold also [share an entry](merged-entries.md).
 
 ## Against release 0.5.0
 
-RESULTS
+`benchmarks/group_writes.py` on 12 cores of a quiet machine, beside `range_ceiling.py 1` on 12 others; 3 alternating runs; median (range). One group of 20 had 120 queries a second, which
+alone took 148 ms a second in 0.5.0. That is subtracted from both sides, because merges after the load disturbed the new code's own first stage (161 to 235).
+
+| ms of CPU a second | 0.5.0 | Now | Ratio | Write p99, ms: 0.5.0; now |
+|---|--:|--:|--:|--:|
+| 10 single writes | 106 (87 to 130) | 97 (93 to 121) | 0.92 | 11; 9 |
+| 25 single writes | 309 (251 to 313) | 217 (185 to 222) | 0.70 | 10; 35 |
+| 500 single writes, through one peer, none refused | 3,906 (3,861 to 4,331) | 1,044 (1,015 to 1,116) | 0.27 | 18; 40 |
+| 1/50 of the re-harvest | 280 (246 to 296) | 78 (72 to 100) | 0.28 | 22; 1,021 |
+
+One range of 5 peers took 3,664 single writes a second (3,149 to 3,748) for 100 s, against 2,097, which includes a stop of 40 s. The leader's core is the limit, as it was for 0.5.0's
+bursts of 3,500. Ending a hold at 24 writes gave 3,223 and 2,533 against 3,279 and 3,112.
+
+On 1,000 peers, one run each, the re-harvest without queries fell from 12.9 to 5.8 cores above idle. 500 single writes a second, which a quiet host no longer holds, took 7.4 against 6.0.
+After that run, a busy host's period rose from 0.25 to 0.4 s, two writes began to share an entry, and followers stopped applying at heartbeats that carry entries. Together that saved about 0.45 of 6.5 ms a
+second on each member, in one run of 100 peers.
+
+The refusals at one entry peer did not occur on idle cores. Its window admits 26 writes for 12 ms plus 8 loop lags, so it limits held writes only once that lag reaches 5 ms.
 
 ## Selected syncs never started on a slow disk
 

@@ -57,7 +57,18 @@ On 30 peers and one core, 200 queries a second had no miss. A re-harvest beside 
 by probability, and a publisher retries until it passes. So the leader of a range with queries now halves its bulk rate every 1.5 s while its loop lags by 7 ms, which is
 below the 12 ms at which reads are shed. Paced writes leave in bursts of up to 1 s. One by one, half of the rows would take 7 times the appends.
 
-PACING
+On 1,000 peers that the whole load exceeded, the re-harvest then fell to 700 of 5,000 rows a second, and 2,144 queries a second were answered in time. Before, it was 111 rows and 44 queries. Those are
+single runs, with many other changes between them. 17% of the queries were still refused. Each single write was refused once on average and then committed, so shedding them saved nothing.
+
+## Open: a slow member still slows its range
+
+By reading, after a load of 4,032 peers in which 7 of 224 hosts were 3 to 4 times slower, and 2.5% of the rows were refused:
+
+- An append is late only after 1 s for each MiB. A member that takes 1 MiB/s therefore keeps its lease, every commit waits for it, and the window shrinks to its rate.
+- A slower one regains its lease about 10 s after its last late append, and delays commits again.
+- A backlogged lane pauses for 1.5 s in every 6.5 while any reachable impaired member is behind.
+
+A probation without a lease, while bulk writes flow, would end the first two. It was not built.
 
 ## Handovers under load
 

@@ -105,6 +105,7 @@ class Replica:
         self.batching_policy = BatchingPolicy(context.runtime, context.endpoint.overload)
         self.small_batcher = WriteBatcher(context.runtime.get_time)
         self.bulk_batcher = WriteBatcher(context.runtime.get_time)
+        self.large_write_lock = asyncio.Lock()  # Admits one in each loop iteration.
         self.write_appender = WriteAppender(self.log, self.machine, self.encode_for_log)
         pacer = BulkPacer(context.runtime, context.endpoint.overload)
         self.write_queue = WriteQueue(

@@ -28,6 +28,7 @@ from topicring.protocol.replica_messages import (
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import AppendedWrite, Replica, wait_for_commit
 from topicring.replica.state.range_state import WriteRejection
+from topicring.replica.writes.batching import FULL_BATCH_BYTES
 from topicring.replica.writes.checks import build_expiry_error, can_merge_write, check_write
 from topicring.replica.writes.pacing import (
     BULK_BATCHING_PERIOD_PER_PEER,
@@ -66,6 +67,9 @@ async def commit_write(
     try:
         if hold:
             await hold
+        if cost >= FULL_BATCH_BYTES:  # Each takes about 3 ms, and a request's 16 arrive together.
+            async with replica.large_write_lock:
+                await asyncio.sleep(0)
         while _is_responsible(replica, write):
             if _is_blocked(replica, write):
                 await _wait_until_unblocked(replica, write, deadline - runtime.get_time())

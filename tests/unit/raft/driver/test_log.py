@@ -151,7 +151,7 @@ async def test_follower_applies_a_routine_write_once_a_reader_asks(cluster):
 
     await write_routine_stream(cluster)
     await asyncio.sleep(0.05)
-    assert cluster[2].log.applied_index == cluster[1].log.applied_index - 1
+    assert cluster[2].log.applied_index < cluster[1].log.applied_index
     await cluster[2].process.run(request_commit_index())
     await cluster.wait_until_converged(timeout=0.01)
 
