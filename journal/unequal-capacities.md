@@ -23,23 +23,26 @@ The merge needs room for two ranges. So regrouping begins at an eighth of the sm
 
 ## Results
 
-`python -m benchmarks.unequal_peers --large 900M --small 400M`, one run of 20 processes on 4 cores of a busy machine, with tiny rows.
-The sizes were mixed at random over 4 groups without a learner. The large limit is below 3 GiB to fit the test's allowance, and the
-small one cannot be scaled with it, because an empty peer takes 207 MiB.
+`python -m benchmarks.unequal_peers`: ten large and ten 400 MiB peers on 4 cores of a busy machine, with tiny rows, one run each. The sizes
+were mixed at random over 4 groups without a learner. Both runs preceded the last three changes below.
 
-| | |
-|---|--:|
-| Voters regrouped after | 30 s |
-| Rows at the first refusal | 6.3M |
-| The large peers' resident memory then, of their limit | 85% (80 to 90%) |
-| The ranges' use of their estimated capacities | 81 to 95% |
-
-`python -m benchmarks.balancer_stall`, with 256 ranges of 20 members and 30 plans for each case, each with the check of the spread:
-
-| Capacities | CPU of a plan | Longest stall of the loop |
+| Large peers | 3 GiB | 900 MiB |
 |---|--:|--:|
-| Ample | 14 to 19 ms | 1.4 ms |
-| Half full, or unsorted over a factor of 100 | 33 to 38 ms | 3.4 ms |
+| Voters regrouped after | 60 s | 30 s |
+| Rows at the first refusal | 32.7M | 6.3M |
+| The large peers' resident memory then, of their limit | 93% (89 to 97%) | 85% (80 to 90%) |
+| The ranges' use of their estimated capacities | 95 to 101% | 81 to 95% |
+
+`python -m benchmarks.balancer_stall`: synthetic maps of 256 ranges of 20 members, on a bare event loop. Each plan includes the check of the
+spread. The figures cover 2 runs of 2 cases, with 30 plans each.
+
+| | CPU of a plan | Longest stall |
+|---|--:|--:|
+| Release 0.5.0, on a similar map, one run | 58 ms | The same |
+| Ample capacities | 12 to 19 ms | 1.8 ms |
+| Half full, or unsorted over a factor of 100 | 13 to 38 ms | 5.6 ms; typically 1 |
+
+The sample of 50 ranges in that check saves the CPU, and the thread ends the stall. At 50 ranges, a plan takes 5 to 7 ms instead of 9.5.
 
 In the ring model, peers of 2 or 3 sizes reached all of the best arrangement's capacity on 20 and 30 peers, and 92% on 120, which
 keep spares. Sizes that are log-uniform over a factor of 100 reached 86 to 99%.
