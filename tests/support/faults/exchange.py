@@ -22,6 +22,7 @@ from topicring.model.worker_names import get_credential_name
 # Both are far above the usual durations, so that a loaded machine does not fail a test.
 CONDITION_TIMEOUT = 120
 REQUEST_TIMEOUT_MS = 15_000
+MAX_BATCH_COORDINATES = 200_000  # About 4 MB of JSON. A peer refuses a much larger body.
 TOPICRING = (sys.executable, "-m", "topicring")
 
 
@@ -224,6 +225,7 @@ class Exchange:
         return (await self.write_rows([row], **options)).rows[0]
 
     async def load_vectors(self, vectors, batch_size=5000):
+        batch_size = min(batch_size, MAX_BATCH_COORDINATES // len(vectors[0]))
         for offset in range(0, len(vectors), batch_size):
             rows = list(map(self.workload.create_row, vectors[offset : offset + batch_size]))
             write = await self.write_rows(rows)
