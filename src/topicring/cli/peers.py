@@ -9,6 +9,7 @@ from topicring.cli.options import add_client_options
 from topicring.cli.terminal import print_json, print_table
 from topicring.client.sync_client import Client
 from topicring.model.api import PeerState, RingPeer
+from topicring.model.errors import ErrorReason, TopicringError
 
 
 @click.command("peers")
@@ -30,9 +31,15 @@ def show_peers(
     Example:
       topicring peers --state down --state impaired
     """
+    try:
+        peer_list = client.get_peers()
+    except TopicringError as error:
+        if error.reason == ErrorReason.UNKNOWN_PATH:
+            raise TopicringError("--url is a peer of release 0.5.0; ask an upgraded one") from error
+        raise
     peers = [
         peer
-        for peer in client.get_peers().peers
+        for peer in peer_list.peers
         if (not states or peer.state in states) and institution in (None, peer.institution)
     ]
     if as_json:
