@@ -74,6 +74,18 @@ A learner could skip the log of a load, and copy the files afterwards for about 
 arithmetic halve a load of tiny rows. But a split takes its founders from the current learners, and an impaired learner is replaced. A first query would find 5 members, and the other 15 copies
 would be paced beside the queries. Each learner would also hold two copies for a time.
 
-## Field indexes
+## Result
 
-Once a range is quiet, each member builds the field indexes of its large segments, even if no filter has been used. That takes 15 µs a realistic row, which is as much as its load.
+`benchmarks/bulk_load.py` and `range_ceiling.py` ran side by side on separate cores of a quiet 32-core EPYC machine, with one disk. Three alternating runs each; median (range).
+
+| | 0.5.0 | 91309028 | Ratio | Required |
+|---|--:|--:|--:|--:|
+| 5 copies of 500,000 realistic rows: µs a row | 237 (233 to 277) | 167 (165 to 173) | 0.70 | 0.3 |
+| Of that, until the last acknowledgement, about | 221 | 108 | 0.49 | |
+| 20 copies of 250,000: µs a row | 811 (805 to 982) | 564 (559 to 581) | 0.70 | 0.2 |
+| Of that, until the last acknowledgement, about | 770 | 318 | 0.41 | |
+| Tiny rows a second into one range, for 60 s | 29,700 (29,600 to 29,800) | 78,900 (73,300 to 79,700) | 2.7 | 5, over 5 minutes |
+
+Both CPU requirements are missed. In the last row, 0.5.0 falls to 4,500 within 30 s, and its 5-minute figure is 13,200. The new code was not run for 5 minutes.
+
+Most of the CPU after a load builds field indexes, on every member, even if no filter has been used. On the shared machine that took 15 µs a realistic row, which is as much as the member's load.

@@ -120,6 +120,10 @@ against 1.3. The longest stall was 77 ms during merges, with 1 ms of the loop's 
 The guess for the first was the GIL, which the loop releases 40 times for one top 20. But beside a merge, one process searched with a p99 of 2.7 ms on free cores,
 and 5.7 ms on a single core, so three merging peers on 4 busy cores are the likelier cause.
 
+With 2M rows on 3 peers, after [sealed rows](sealed-rows.md) and with field indexes, a row took 239 bytes, and 336 at the peak of the merges: 1.41 times. The longest stall there was 12 ms.
+A lookup by source took 6.3 ms, and 1.0 of that was the client and HTTP. Part of it was a search of every buffered payload: with 600 buffered rows in a small table, a set of their source hashes
+took a lookup from 3.8 to 2.2 ms. With that, a lookup in 1M rows took 4.9 ms, against the required 3. The rest was not isolated.
+
 ## What failed
 
 - A filter that keeps 1 row in 5,000, on 630,000 rows with an evicted page cache and a re-harvest, was refused 45 times of 45. Release 0.5.0 answered all in about 0.4 s.
