@@ -5,11 +5,47 @@
 One machine has neither the disk for 250 million realistic rows nor separate hosts to lose. Do 200 ranges of 1.25M rows load, answer at harvest load and
 repair themselves on small machines, and what limits each phase? A rehearsal with a tenth of the machines and rows came first, and then one region.
 
-One region has groups of 5 and one round trip time. So a second question needs the full size: what do 20 copies in four regions cost, with a page cache of a fifth of the data?
+One region has groups of 5 and one round trip time. So a second question needs the full size: what do 20 copies in four regions cost, with a page cache of half the data?
 
 **Method.** `benchmarks/record_host.py` samples every host each 10 s, `time_table.py` tabulates the samples, and `trace_queries.py` sends queries with `explain` beside the load.
 Each figure is from one run on shared virtual machines, whose speeds differ by a factor of 2. The network is emulated on the hosts' own cores, and is most of *other CPU*.
 *Stolen* is time that the hypervisor withheld. A client resends a query to another peer after 250 ms.
+
+**The limits** are estimates. Founding: 8 doublings of the range count at about 2 s each, for an election and a few commits. A load: [the floor of a row](sealed-rows.md#the-floor), 50 µs with 5 copies and 155
+with 20, on the cores that were not stolen. A query: two round trips, one to the entry peer and one to the ranges, and 2 ms of CPU in sequence. The highest query rate: 0.5 ms of kernel and 0.2 of messages
+for each of 19 ranges, on those cores.
+
+## Full size: 4,032 peers on 224 three-core hosts in four regions (2983935c)
+
+200 ranges in groups of 20, and 250M `embedding` rows with realistic metadata. Round trips are 20 ms in a region and 80 to 160 between regions. Each stage is 60 s of 500 writes and 5,000 harvested rows a second, and
+the first four have 50% churn an hour. The harvest ran up to 21 s behind the stages' schedule. None of 1,490 checked answers, all from one region, was wrong. A peer took 286 MiB, and at most 464.
+
+| Phase | Took | Limit | Half; 90%; last | Peers' CPU; other CPU; stolen; disk; idle, % | Why the last were last |
+|---|---|---|---|---|---|
+| Founding | 126 s | 15 s | 105; 107; 126 s | 27; 11; 9; 0; 54 | Waiting: groups split in turn, after fixed delays. The last host started 52 s late. |
+| Load | 1,320 s: 189,000 rows/s | 65 s | All hosts at 1,320 s. The loaders at 1,290; 1,308; 1,320 s. | 30; 14; 11; 1; 45 | Waiting for slower machines. About 7 hosts, with half of their time stolen, had members in 35 groups. Each batch needs every range, and 81% of the responses refused some rows. |
+| 3,000 queries/s | p50 75 ms; p99 330 ms; 0.03% missed | 42 ms | | 27; 15; 10; 0; 48 | A slower machine as the entry peer. 1.5% of the queries were resent after 250 ms, which sets the p99. Of the slowest 1%, a third entered at one host that was 5% idle. |
+| The same, with a host destroyed | p50 90 ms; p99 389 ms; 0.06% missed | 42 ms | | | |
+| The same, with a region cut off: the other three | p50 93 ms; p99 389 ms; 0.09% missed | 42 ms | | 32; 15; 15; 0; 38 | The harvest fell to 2,700 rows a second. The cut-off region answered almost nothing, as it must. |
+| Its return: the other three | p50 93 ms; p99 469 ms; 0.18% missed | 42 ms | | | The worst 10 s had a p99 of 1 s. |
+| 6,000 queries/s | p50 94 ms; p99 391 ms; 0.19% missed | 42 ms | | 36; 17; 11; 0; 36 | Again starved entry hosts. The harvest fell to 3,900 rows a second. |
+| 10,000 queries/s | 55% missed; 3,200/s in time | 45,000/s | | 48; 21; 13; 0; 18 | Hosts ran 173,000 searches a second, enough for 7,500 queries. Clients resent 59% of the queries. One host was lost near the end. |
+
+A single write had a median of 328 ms and a p99 of 1.2 s at 3,000 queries a second. A loaded row cost the peers 1.07 ms, or 53 µs for each copy, and each copy wrote 2.7 KB to disk.
+Since the run of one region, the leader [compresses each row once](sealed-rows.md), held writes [share an entry](merged-entries.md), and calls avoid hosts that lag. The last of these works:
+the six most starved hosts served 55 to 110 searches a second, against a mean of 323.
+
+### What stands in the way
+
+No phase is within twice its limit, except for the median query.
+
+1. **The query tail is at the entry.** The ring routes around a slow replica, but a client picks its entry peer blindly, and that peer sends and receives 26 calls on a starved host. Untried: responses that
+   carry the peer's lag, so that clients avoid it; and a starved peer that passes the whole query to a partner. A shorter client timeout would also lower the p99, but it adds load in a crowd.
+2. **A crowd wastes searches.** One refused call of 23 fails a query after the others have run, and a resent query runs twice. Admission sees one host's lag, not the ring's.
+3. **A load waits for its slowest members,** while the mean host is 45% idle. [By the code](write-congestion.md), a member that takes 1 MiB a second keeps its lease, so every commit waits for it. Untried: no lease
+   for such a member during a load, and learners that copy files afterwards. The second would also remove most of the CPU.
+4. **Queries are not most of the CPU.** From 3,000 to 6,000 queries a second, 56 more cores served 62,000 more searches: 0.9 ms each, though the harvest slowed and the churn had ended. By that figure, over half of
+   the 175 cores at 3,000 went to the harvest, writes, churn, merges after the load and idle cost. This run did not separate them.
 
 ## One region: 1,000 peers on 100 two-core hosts (eeb13a0d)
 
@@ -18,13 +54,10 @@ Each figure is from one run on shared virtual machines, whose speeds differ by a
 | Phase | Took | Limit | Half; 90%; last | Peers' CPU; other CPU; stolen; disk; idle, % | Why the last were last |
 |---|---|---|---|---|---|
 | Founding | 111 s | 15 s | 41; 51; 111 s | 17; 9; 7; 0; 69 | Waiting: groups split in turn, after fixed delays. The last host started 44 s late. |
-| Load | 1,409 s: 177,000 rows/s | 110 s | All at 1,409 s | 48; 15; 9; 1; 27 | Every batch waits for every range, so the slowest hosts set the pace. They led nothing, and were 7% idle; the fastest were 44% idle. |
+| Load | 1,409 s: 177,000 rows/s | 69 s | All at 1,409 s | 48; 15; 9; 1; 27 | Every batch waits for every range, so the slowest hosts set the pace. They led nothing, and were 7% idle; the fastest were 44% idle. |
 | Harvest load, 750 queries/s | p50 88 ms; p99 344 ms; 0.006% missed | 42 ms | | 29; 15; 12; 1; 43 | All calls of the slowest 1% were slow, with a mean of 138 ms: the entry host was starved. Up to 49% of a host was stolen. |
 | The same, with a host destroyed | p50 87 ms; p99 360 ms; 0.03% missed | 42 ms | | | No range listed an unreachable member after 106 s, with churn continuing for part of that. |
 | A crowd of 2,500 queries/s | 76% missed; 200/s in time | No miss | | 55; 25; 12; 0; 7 | Hosts ran 42,000 searches a second, enough for 1,800 queries. One refused call of 24 wastes the others. |
-
-**The limits.** Founding: 8 doublings of the range count at about 2 s each, for an election and a few commits. Load: 12 µs to parse a row, 8 to compress it once, and 12 on each of 5 members to decrypt,
-checksum, index and write it once. That is 80 µs, on the 182 cores that were not stolen. These are estimates from the kernels' own times. A query: two round trips, one to the entry peer and one to the ranges, and 2 ms of CPU in sequence.
 
 | Measured | |
 |---|---|
