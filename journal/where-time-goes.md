@@ -23,7 +23,7 @@ the first four have 50% churn an hour. The harvest ran up to 21 s behind the sta
 | Phase | Took | Limit | Half; 90%; last | Peers' CPU; other CPU; stolen; disk; idle, % | Why the last were last |
 |---|---|---|---|---|---|
 | Founding | 126 s | 15 s | 105; 107; 126 s | 27; 11; 9; 0; 54 | Waiting: groups split in turn, after fixed delays. The last host started 52 s late. |
-| Load | 1,320 s: 189,000 rows/s | 65 s | All hosts at 1,320 s. The loaders at 1,290; 1,308; 1,320 s. | 30; 14; 11; 1; 45 | Waiting for slower machines. About 7 hosts, with half of their time stolen, had members in 35 groups. Each batch needs every range, and 81% of the responses refused some rows. |
+| Load | 1,320 s: 189,000 rows/s | 65 s | All hosts at 1,320 s. The loaders at 1,290; 1,308; 1,320 s. | 30; 14; 11; 1; 45 | Waiting for slower machines. About 7 hosts, most with half of their time stolen, had impaired members in 35 groups. Each batch needs every range, and 81% of the responses refused some rows. |
 | 3,000 queries/s | p50 75 ms; p99 330 ms; 0.03% missed | 42 ms | | 27; 15; 10; 0; 48 | A slower machine as the entry peer. 1.5% of the queries were resent after 250 ms, which sets the p99. Of the slowest 1%, a third entered at one host that was 5% idle. |
 | The same, with a host destroyed | p50 90 ms; p99 389 ms; 0.06% missed | 42 ms | | | |
 | The same, with a region cut off: the other three | p50 93 ms; p99 389 ms; 0.09% missed | 42 ms | | 32; 15; 15; 0; 38 | The harvest fell to 2,700 rows a second. The cut-off region answered almost nothing, as it must. |
