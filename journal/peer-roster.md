@@ -38,4 +38,6 @@ An idle ring sends nothing for it, except a gateway's one call in 5 s. The relea
 
 - After a restart of all peers, a departed peer became `down`, with a new time. A follower publishes its checkpoint's old members
   until it has replayed its log, and that counted as a sighting. Now only a leader's record does.
+- That rule was also used to choose whom a leaving peer tells. Just after a change of members it found nobody, and about 1 departure in 9 was
+  listed as `down`. Any reachable member now qualifies: 0 of 188 seeds.
 - A split's founders are in no record until their group owns keys. Recently lost peers are therefore asked, and shown as `impaired` if they answer.

@@ -1,6 +1,9 @@
 """Every peer can list the lost peers, and no range looks healthy without a leader."""
 
 import asyncio
+from unittest import mock
+
+from msgspec.structs import replace
 
 from tests.support.simulation.gateways import add_gateway
 from tests.support.simulation.script import define_script_test
@@ -119,3 +122,17 @@ async def test_moved_peers_are_not_lost(controller):
     for node in list_running_nodes(exchange):
         assert not node.peer.gossip.roster.entries
         assert not await fetch_problems(node)
+
+
+@define_script_test(6)
+async def test_departure_is_reported_although_the_map_has_no_record_of_a_leader(controller):
+    exchange = controller.exchange
+    observer = controller.get_voters(controller.get_group_ids()[0])[0]
+    gateway = add_gateway(exchange)
+    await exchange.wait_until(lambda: gateway.is_ready)
+    await asyncio.sleep(10)
+    range_map = gateway.peer.gossip.range_map
+    records = tuple(replace(record, sequence=0) for record in range_map.get_records())
+    with mock.patch.object(range_map, "get_records", return_value=records):
+        await gateway.leave()
+    assert await fetch_problems(observer) == {gateway.name: "left"}

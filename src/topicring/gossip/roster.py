@@ -16,7 +16,7 @@ import msgspec
 from topicring.gossip.range_map import RangeMap
 from topicring.model.errors import TopicringError
 from topicring.model.impairment import Impairment
-from topicring.model.ring import GroupId, MemberId, PeerInfo, RangeRecord
+from topicring.model.ring import GroupId, MemberId, PeerInfo, RangeRecord, get_live_members
 from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.gossip_messages import GET_ROSTER, REPORT_PRESENCE, Presence, RosterEntry
 from topicring.protocol.method import Sender
@@ -175,13 +175,14 @@ class Roster:
 
     def _list_linked_members(self) -> list[PeerInfo]:
         """Return those that can announce a report, in an order that spreads the reports."""
+        # Not only the live ones: just after a change of members, no record may be a leader's.
         records = self._range_map.get_records()
-        live = {peer.name for peer in _list_live_peers((_get_health_key(r), r) for r in records)}
+        names = {member.peer.name for record in records for member in get_live_members(record)}
         endpoint = self._endpoint
         peers = [
             peer
             for peer in endpoint.get_connected_peers()
-            if peer.name in live
+            if peer.name in names
             and peer.version >= PROTOCOL_VERSION_6
             and not endpoint.is_suspected(peer)
         ]
