@@ -85,7 +85,9 @@ def measure_write_during_election(seed):
 
 
 def test_write_waits_in_the_group_during_an_election():
-    assert statistics.median(map(measure_write_during_election, range(5))) < 1.06 * LEASE_DURATION
+    durations = [measure_write_during_election(seed) for seed in range(5)]
+    assert statistics.median(durations) < 1.06 * LEASE_DURATION
+    assert max(durations) < 1.15 * LEASE_DURATION
 
 
 @mark_open_bug("in about one election of seven, the write ends 0.3 s after the old leases")
