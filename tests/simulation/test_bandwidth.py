@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.health_steps import get_voters, register_batch
 from tests.support.simulation.script import define_script_test, run_script
 
@@ -68,7 +67,6 @@ def test_handoff_keeps_to_the_limit_of_either_group_and_delays_no_write(limited_
     run_script(run_steps, (5, 5), max_bandwidths=limits, **ROWS)
 
 
-@mark_open_bug("the hedge delay ignores the size of a reply, so every member is asked")
 @define_script_test(5, 5, link_bytes_per_second=1.25e6, **ROWS)
 async def test_large_answer_crosses_a_slow_network_at_most_twice(controller):
     exchange, client, node = controller.exchange, controller.client, get_voters(controller)[1]
@@ -79,4 +77,4 @@ async def test_large_answer_crosses_a_slow_network_at_most_twice(controller):
     byte_count = exchange.fabric.byte_count
     assert await client.query(client.history.get_vector(key), 1000, 15, node=node)
     await asyncio.sleep(20)
-    assert exchange.fabric.byte_count - byte_count < 2 * 1.3e6, "open bug"
+    assert exchange.fabric.byte_count - byte_count < 2 * 1.3e6

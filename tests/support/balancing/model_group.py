@@ -138,7 +138,7 @@ class ModelGroup:
         self.map_delay = map_delay
         self.range_map = RangeMap()
         self.state = RangeState(model.manifest)
-        self.machine = SimpleNamespace(estimate_table_size=self._estimate_table_size)
+        self.machine = SimpleNamespace(estimate_table_size=self._estimate_table_size, pending={})
         self.state.table = ModelTable(model.workload, self.state)
         self.log = ModelLog(self, members)
         self.changed = Signal()

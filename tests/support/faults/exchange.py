@@ -225,7 +225,7 @@ class Exchange:
         return (await self.write_rows([row], **options)).rows[0]
 
     async def load_vectors(self, vectors, batch_size=5000):
-        batch_size = min(batch_size, MAX_BATCH_COORDINATES // len(vectors[0]))
+        batch_size = min(batch_size, MAX_BATCH_COORDINATES // max(map(len, vectors), default=1))
         for offset in range(0, len(vectors), batch_size):
             rows = list(map(self.workload.create_row, vectors[offset : offset + batch_size]))
             write = await self.write_rows(rows)

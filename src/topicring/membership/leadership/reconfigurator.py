@@ -79,6 +79,7 @@ class Reconfigurator:
         self._replica = replica
         self._log = replica.log
         self._joiners: dict[MemberId, Member] = {}
+        self._applicants: dict[MemberId, Member] = {}  # Also while their entry is not applied.
         self._admission_expiries: dict[MemberId, float] = {}  # Of new peers, until they catch up.
         self._leave_expiries: dict[MemberId, float] = {}
         self._next_spread_check = context.runtime.get_time() + SPREAD_CHECK_PERIOD
@@ -143,11 +144,14 @@ class Reconfigurator:
                 await self._verify_address(member)
                 self._check_peer_limit(member)
             self._check_capacity(member.peer)
-            self._joiners[member.id] = member
+            self._joiners[member.id] = self._applicants[member.id] = member
             self._has_requests.notify()
-        is_admitted = await self._replica.changed.wait_for(
-            lambda: self._log.configuration.get_member(member.id), CHANGE_TIMEOUT
-        )
+        try:
+            is_admitted = await self._replica.changed.wait_for(
+                lambda: self._log.configuration.get_member(member.id), CHANGE_TIMEOUT
+            )
+        finally:
+            self._applicants.pop(member.id, None)
         self._joiners.pop(member.id, None)
         if not is_admitted:
             raise OutcomeUnknownError(f"the admission was not committed in {CHANGE_TIMEOUT} s")
@@ -383,7 +387,7 @@ class Reconfigurator:
             return  # Even a group that is full of a few credentials' workers needs it to split.
         if len(members) >= (capacity := compute_member_limit(group_size)):
             raise OverloadedError(f"the group has its limit of {capacity} members")
-        if has_sibling_limit(members, peer, group_size):
+        if has_sibling_limit([*members, *self._applicants.values()], peer, group_size):
             raise OverloadedError(f"the group has its limit of workers of {peer.credential_name}")
 
     def _check_peer_limit(self, member: Member) -> None:
