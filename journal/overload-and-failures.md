@@ -115,3 +115,18 @@ In the simulator (one region, 80 peers on 16 hosts, seed 0), with the two 10 s w
 | | 8 | 3.0, 3.3; 482, 452 | 3.4, 3.6; 497, 501 |
 
 When all hosts are saturated it costs a little: 82% of the queries were in time instead of 88%. It was not run on real hosts.
+
+## Against 0.5.0, at b1f5f381
+
+12 peers on 4 cores and generators on 4 others, of a 32-core machine whose other cores ran other rings. 3 alternating runs each, at the rate of each run's own ramp; median (range).
+
+| | 0.5.0 | Now | Target |
+|---|---|---|---|
+| Sustainable queries a second, in 6 ramps | 4,045 (3,517 to 4,652) | 4,652 (4,652 to 5,350) | |
+| In time at 2x | 14% (13 to 27) | 99% (82 to 105) | 80% |
+| In time at 5x | 5% (3 to 8) | 56% (41 to 74) | 50% |
+| Leader killed: p99; missed | 333 ms (131 to 335); 3.4% (1.0 to 4.2) | 74 ms (50 to 98); at most 0.01% | 150 ms; 0.1% |
+| Lease holder paused | 170 ms (154 to 219); 1.2% (1.0 to 1.5) | 21 ms (14 to 25); 0.00% | The same |
+| A leader and a lease holder paused | 358 ms (344 to 551); 6.4% (5.0 to 8.3) | 74 ms (32 to 149); 0.07% (0.01 to 0.14) | The same |
+
+Every median meets its target. One run of three missed it at 5x, and one with two peers paused.

@@ -125,3 +125,24 @@ The last row is why reads were not concentrated on fewer members. A process stay
 for each range. Each would need 1,000 links, and would use five times the mean CPU. Bounds from what a range really holds were not built either: a write outside them
 would have to reach every coordinator before its acknowledgement. Nor can a crowd's identical queries share answers. A later query may not use a search that began earlier,
 and one entry peer sees the same query only a few times a second.
+
+## Against 0.5.0, at b1f5f381
+
+`benchmarks/query_cpu.py` on a 32-core AMD EPYC machine, 3 alternating runs each; median (range). `embedding` has 250 peers in groups of 5 on 10 cores and 12.5M rows,
+and `topics` 120 peers on 6 cores and 6M rows. Each gets 400 queries a second and no writes. Both rings, and two overload runs, used different cores of the machine at once.
+Each release has its own fitted layout. No query was missed. These runs did not check answers.
+
+| CPU above idle, ms a query | 0.5.0 | Now | Ratio | Peers contacted |
+|---|--:|--:|--:|---|
+| `embedding` | 8.47 (7.13 to 9.62) | 5.50 (4.76 to 5.53) | 0.65 | 13.3, now 10.9 |
+| With k = 200 | 14.7 (12.5 to 14.9) | 8.78 (8.43 to 9.39) | 0.60 | 18.8, now 14.6 |
+| Far from all data | 19.6 (16.1 to 20.5) | 10.6 (10.3 to 10.9) | 0.54 | 29.3, now 21.0 |
+| Five repeated queries, others in each run | 7.53 (6.30 to 8.48) | 5.02 (4.87 to 6.41) | 0.67 | 14.3, now 11.2 |
+| A third filtered to 2.5% of the rows | 15.1 (14.0 to 15.4) | 10.9 (10.7 to 11.2) | 0.72 | 16.4, now 13.7 |
+| `topics` | 1.66 (1.44 to 1.74) | 1.31 (1.21 to 1.34) | 0.79 | 2.0, now 1.8 |
+
+The p99 fell from 13.4 to 7.4 ms on `embedding`, and from 4.4 to 3.2 ms on `topics`. `embedding` is at its target of 0.65, with no margin: the three pairs gave 0.65, 0.67 and 0.57.
+`topics` misses 0.7, because the entry's fixed cost is 60% of it. The costliest query is still the filtered one, at about 22 ms.
+
+On that machine, presorted `cKDTree` took 13.3 ms (13.1 to 14.1) on `embedding` and 0.80 ms (0.62 to 0.89) on `topics`, in one process with no ring running.
+The ratios of 0.41 and 1.6 miss their targets of 0.35 and 1.0.
