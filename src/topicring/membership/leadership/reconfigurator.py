@@ -392,7 +392,7 @@ class Reconfigurator:
 
     def _check_peer_limit(self, member: Member) -> None:
         if max_peers := self._context.get_limits(member.peer.institution).max_peers:
-            own_members = [*self._log.latest_configuration.members, *self._joiners.values()]
+            own_members = [*self._log.latest_configuration.members, *self._applicants.values()]
             check_peer_limit(member.peer, max_peers, self._range_map.get_records(), own_members)
 
     def _begin_admission(self, member_id: MemberId) -> None:
