@@ -91,7 +91,9 @@ def measure_memory(process):
 
 def measure_group_peak(processes, duration):
     """Return the highest mean of the private MiB of `processes` in the next `duration` seconds."""
-    shared_bytes = sum(each.rss - each.uss for each in (p.memory_full_info() for p in processes))
+    shared_bytes = sum(
+        memory.rss - memory.uss for memory in (p.memory_full_info() for p in processes)
+    )
     end_time, peak_bytes = time.monotonic() + duration, 0
     while time.monotonic() < end_time:
         peak_bytes = max(peak_bytes, sum(process.memory_info().rss for process in processes))

@@ -200,7 +200,9 @@ class Benchmark:
         for peer in cluster.peers:
             lines = Path(peer.log_file).read_bytes()[log_offsets.get(peer.name, 0) :].splitlines()
             records = [json.loads(line) for line in lines if b'"stacks"' in line]
-            stalls += [(each["duration_ms"], each["cpu_ms"], each["stacks"]) for each in records]
+            stalls += [
+                (record["duration_ms"], record["cpu_ms"], record["stacks"]) for record in records
+            ]
         latencies = [1000 * latency for kind, latency, _ in results if kind == "query"]
         peak_bytes = max(read_memory(peer.pid, "VmHWM") for peer in cluster.peers)
         self.record_figures(
@@ -270,7 +272,9 @@ class Benchmark:
         with self.measure_phase("source"), Client(self.cluster.urls[0]) as client:
             for row in random.sample(range(self.row_count), 50):
                 source, start_time = format_loaded_source(row, self.row_size), time.monotonic()
-                assert [each.source for each in client.list_descriptors(source=source)] == [source]
+                assert [
+                    descriptor.source for descriptor in client.list_descriptors(source=source)
+                ] == [source]
                 duration = time.monotonic() - start_time
                 time.sleep(0.1)
                 start_time = time.monotonic()

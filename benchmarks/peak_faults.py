@@ -138,7 +138,8 @@ async def choose_failing_peers(ring, role):
         _, body = await client.fetch_response(client.servers[0], request, CLIENT_TIMEOUT)
     first, *_, last = json.loads(body)["ranges"]
     holders = [
-        next(name for name in each["voters"] if name != each["leader"]) for each in (first, last)
+        next(name for name in status["voters"] if name != status["leader"])
+        for status in (first, last)
     ]
     names = {
         "leader": [first["leader"]],

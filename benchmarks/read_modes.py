@@ -88,8 +88,8 @@ def main(mode, *serve_options):
                 print(
                     f"{mode} {' '.join(serve_options)}: "
                     f"{1e6 * cpu_time / QUERY_COUNT:.0f} µs of CPU per query, "
-                    f"{statistics.fmean(each.peers_contacted for each in stats):.2f} peers, "
-                    f"{statistics.fmean(each.ranges_searched for each in stats):.2f} ranges; "
+                    f"{statistics.fmean(item.peers_contacted for item in stats):.2f} peers, "
+                    f"{statistics.fmean(item.ranges_searched for item in stats):.2f} ranges; "
                     f"idle {1e3 * idle_rate / PEER_COUNT:.2f} ms/s per peer"
                 )
 

@@ -111,7 +111,7 @@ async function sendWrite(source, field, cancel, send) {
 
 /** @param {string} source */
 async function cancelWrites(source) {
-  for (const write of [...unknownWrites].filter((each) => each.source === source)) {
+  for (const write of [...unknownWrites].filter((unknown) => unknown.source === source)) {
     await write.cancel().catch((cause) => {
       throw new Error(`a write of ${source} may still take effect`, { cause });
     });

@@ -81,11 +81,11 @@ def get_decoded_type(decode):
 def describe_type(info, definitions):
     """Return a short form of `info`, and add each named type in it to `definitions`."""
     if isinstance(info, tuple):
-        return ", ".join(describe_type(each, definitions) for each in info)
+        return ", ".join(describe_type(item_type, definitions) for item_type in info)
     if isinstance(info, inspect.LiteralType):
         return f"Literal{sorted(info.values)}"
     if isinstance(info, inspect.EnumType):
-        return f"{info.cls.__name__}{sorted(each.value for each in info.cls)}"
+        return f"{info.cls.__name__}{sorted(member.value for member in info.cls)}"
     if hasattr(info, "fields"):
         name = f"{info.cls.__module__.removeprefix('topicring.')}.{info.cls.__name__}"
         if name not in definitions:
@@ -110,8 +110,8 @@ def describe_type(info, definitions):
 
 def describe_section(version, types):
     definitions = {}
-    for name, each in types.items():
-        definitions[name] = describe_type(inspect.type_info(each), definitions)
+    for name, root_type in types.items():
+        definitions[name] = describe_type(inspect.type_info(root_type), definitions)
     return {"version": version, "is_released": False, "schemas": dict(sorted(definitions.items()))}
 
 

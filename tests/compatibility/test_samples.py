@@ -90,7 +90,7 @@ async def test_every_descriptor_is_listed_and_keeps_its_id(sample, expected):
 async def test_retry_of_an_earlier_release_gets_its_original_outcome(sample, expected):
     async with start_peer(sample) as (peer, _):
         for request_id, ids in expected["registrations"].items():
-            stored = [expected["descriptors"].get(each) for each in ids]
+            stored = [expected["descriptors"].get(descriptor_id) for descriptor_id in ids]
             publishers, sources, vectors, metadata = zip(*filter(None, stored), strict=True)
             rows = build_batch(peer.manifest, publishers[0], vectors, sources, metadata)
             retry = decode_write(Registration(bytes.fromhex(request_id), rows.encode()), 4)

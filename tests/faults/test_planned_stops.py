@@ -42,7 +42,9 @@ async def test_safe_to_stop_passes_for_two_of_five_voters(start_exchange):
     names = list(exchange.running_names)
     checks = (run_command("status", "--safe-to-stop", "--url", exchange.get_url(n)) for n in names)
     results = await asyncio.gather(*checks, return_exceptions=True)
-    safe_names = [name for name, each in zip(names, results, strict=True) if isinstance(each, str)]
+    safe_names = [
+        name for name, result in zip(names, results, strict=True) if isinstance(result, str)
+    ]
     assert len(safe_names) == 2
     await exchange.kill_peers(*safe_names)
     await exchange.wait_for_progress()

@@ -94,7 +94,7 @@ def test_leader_refuses_writes_that_their_token_does_not_permit(tmp_path):
             cluster.stop_peer(peer.name)
         paths = [path for peer in cluster.peers for path in Path(peer.data_dir).rglob("*")]
         stored = b"".join(path.read_bytes() for path in paths + log_paths if path.is_file())
-        assert not any(each[-40:].encode() in stored for each in (owner_token, token))
+        assert not any(secret[-40:].encode() in stored for secret in (owner_token, token))
 
 
 def admit_institution(cluster, directory, *options):

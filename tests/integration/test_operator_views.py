@@ -74,13 +74,13 @@ def fetch_ranges(peer):
 
 def fetch_peers(peer):
     with Client(peer.url, timeout=TIMEOUT) as client:
-        return {each.name: each for each in client.get_peers().peers}
+        return {listed.name: listed for listed in client.get_peers().peers}
 
 
 def wait_for_states(peer, expected_states):
     def get_matching_peers():
         peers = fetch_peers(peer)
-        states = {name: each.state for name, each in peers.items() if each.state != "up"}
+        states = {name: listed.state for name, listed in peers.items() if listed.state != "up"}
         return states == expected_states and peers
 
     return wait_until(get_matching_peers, interval=0.2)
@@ -134,7 +134,9 @@ def test_log_and_explain_name_the_paused_range(cluster):
             pytest.skip("the machine was too slow to send the query during the pause")
         [line] = wait_until(
             lambda key=request_id: [
-                each for each in read_slow_requests(entry.log_file) if each["request_id"] == key
+                record
+                for record in read_slow_requests(entry.log_file)
+                if record["request_id"] == key
             ]
         )
         assert (line["operation"], line["status"]) == ("query", 200)

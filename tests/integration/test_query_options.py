@@ -66,7 +66,7 @@ class Catalog:
 
 def list_counts(answer):
     assert not answer.partial
-    counts = {key: [(each.value, each.count) for each in answer.facets[key]] for key in FACETS}
+    counts = {key: [(facet.value, facet.count) for facet in answer.facets[key]] for key in FACETS}
     return answer.total, {key: sorted(pairs, key=repr) for key, pairs in counts.items()}
 
 

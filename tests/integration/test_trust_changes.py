@@ -82,8 +82,8 @@ def overlap_commands(monkeypatch, method_name, directory, peer, *commands, call_
 
     async def call_and_run_commands(*arguments, **options):
         result = await method(*arguments, **options)
-        for each in commands if next(call_indices) == call_index else ():
-            command = [sys.executable, "-m", "topicring", *each]
+        for command_arguments in commands if next(call_indices) == call_index else ():
+            command = [sys.executable, "-m", "topicring", *command_arguments]
             subprocess.run(
                 [*command, "--exchange-dir", directory, "--via", peer.address], check=True
             )

@@ -35,7 +35,7 @@ def test_voter_installs_a_snapshot_beside_its_old_copy_after_a_power_cut(resourc
 
         async def update_until_checkpoints(nodes):
             index = leader.replica.log.last_index + 10
-            while any(each.drive.image.replica.snapshot.point.index < index for each in nodes):
+            while any(member.drive.image.replica.snapshot.point.index < index for member in nodes):
                 request = client.create_registration(
                     "publisher", [[0.5, 0.5]] * 200, list(map(str, range(200)))
                 )
@@ -49,10 +49,10 @@ def test_voter_installs_a_snapshot_beside_its_old_copy_after_a_power_cut(resourc
         available_memory = (
             int(1.7 * get_size(leader).memory_bytes) if resource == "memory" else 1 << 50
         )
-        for each in (leader, node, *others):
-            each.host.power_off()
-        for each in (leader, node, *others):
-            each.reboot()
+        for member in (leader, node, *others):
+            member.host.power_off()
+        for member in (leader, node, *others):
+            member.reboot()
         await exchange.wait_until(lambda: node.peer, poll_interval=0.001)
         node.peer.runtime.available_memory = available_memory
         await exchange.wait_until(lambda: node.is_ready)

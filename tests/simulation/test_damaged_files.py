@@ -122,7 +122,9 @@ def test_damaged_deduplication_records_are_replaced_by_the_state_of_another_memb
         node = controller.get_voters(controller.get_group_ids()[0])[1]
         await list_segment_paths(node)
         replica = node.replica
-        file = min(replica.state.history.list_files(), key=lambda each: each.ref.name)
+        file = min(
+            replica.state.history.list_files(), key=lambda history_file: history_file.ref.name
+        )
         [path] = (path for path, _ in node.drive.list_files() if path.endswith(file.ref.name))
         node.drive.file_system.flip_bit(path, 0)
         file.report_damage("a test has flipped a bit")

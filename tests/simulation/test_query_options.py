@@ -82,8 +82,8 @@ async def test_only_queries_that_need_a_dead_range_are_partial(controller):
     answers = await client.query_many(queries, node=node)
     assert [answer.missing for answer in answers] == [[dead_interval], [], [dead_interval]]
     assert len(answers[0].hits) == 5
-    for each in dead_nodes:
-        each.start()
+    for dead_node in dead_nodes:
+        dead_node.start()
 
 
 def test_batch_sends_each_range_one_message_a_round_and_trains_nothing(monkeypatch):

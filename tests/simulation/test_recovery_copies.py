@@ -250,7 +250,7 @@ def test_a_quarantined_copy_with_lost_writes_is_kept_and_named(harness):
         harness.restore_nodes(lost[:1])
         await asyncio.sleep(60)
         assert lost[0].drive.image.quarantined
-        assert any("quarantine-" in each for each in lost[0].peer.get_status().warnings)
+        assert any("quarantine-" in warning for warning in lost[0].peer.get_status().warnings)
         assert (await preview_recovery(stale)).takeovers == []
 
 

@@ -73,7 +73,7 @@ def test_recovery_stops_for_a_returning_former_member_of_a_live_group(harness, d
 
 def move_node(harness, monkeypatch, node):
     """Give the stopped `node` a new address, and keep it from dialling the recovering peer."""
-    operator = next(each for each in harness.exchange.nodes.values() if each.peer)
+    operator = next(other for other in harness.exchange.nodes.values() if other.peer)
     operator_address, connect = operator.peer.endpoint.local.address, SimulatedNetwork.connect
 
     async def connect_or_refuse(network, address, create_receiver, _):

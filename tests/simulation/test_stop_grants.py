@@ -36,7 +36,7 @@ async def restart_all_nodes(controller, seed):
         await asyncio.sleep(rng.choice([0, rng.uniform(0, STOP_WINDOW)]))
         await node.stop()
         for group_id in controller.get_group_ids():
-            running_count = sum(each.is_running for each in controller.get_voters(group_id))
+            running_count = sum(voter.is_running for voter in controller.get_voters(group_id))
             assert running_count >= COPY_COUNT, "too few voters run"
         await asyncio.sleep(rng.uniform(0, 60))
         node.start()

@@ -16,5 +16,5 @@ async def test_young_group_without_a_leader_says_so(controller):
     node.start()
     await asyncio.sleep(30.0)
     assert "no leader" in node.peer.get_status().unready_reason
-    for each in others:
-        each.start()
+    for other in others:
+        other.start()

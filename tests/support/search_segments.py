@@ -42,7 +42,7 @@ class SegmentedRows:
         squares = compute_squared_distances(self.vectors, np.frombuffer(vector, np.float32))
         distances = convert_to_distances(squares, self.metric)
         pairs = zip(self.indices, self.segments, strict=True)
-        live = np.sort(np.concatenate([indices[each.states != 0] for indices, each in pairs]))
+        live = np.sort(np.concatenate([indices[segment.states != 0] for indices, segment in pairs]))
         start, end = (int.from_bytes(key[:8]) for key in (interval.start, interval.end))
         live = live[(start <= live + 1) & (live + 1 < end)]
         nearest = live[distances[live].argsort(kind="stable")[:2000]]
@@ -50,7 +50,10 @@ class SegmentedRows:
 
     def decode_hits(self, data):
         hits = np.frombuffer(data or b"", HIT_DTYPE).tolist()
-        return [(distance, self.segments[each].keys[row].tobytes()) for distance, each, row in hits]
+        return [
+            (distance, self.segments[segment_index].keys[row].tobytes())
+            for distance, segment_index, row in hits
+        ]
 
     def check_searches(self, searcher, vector, interval=KEY_SPACE, ks=(1, 20, 300)):
         """Search without a radius, at and just below a row's distance, and after a cursor."""

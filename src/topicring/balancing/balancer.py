@@ -521,7 +521,10 @@ def _propose_release_merge(
 
 def _propose_merge(view: RingView, plan: RangePlan, index: int) -> tuple[Merge, float]:
     target = view.records[plan.merge_targets[index]]
-    is_urgent = any(is_oversized(view, each, URGENT_MERGE_RATIO) for each in range(len(view.sizes)))
+    is_urgent = any(
+        is_oversized(view, range_index, URGENT_MERGE_RATIO)
+        for range_index in range(len(view.sizes))
+    )
     delay = URGENT_MERGE_DELAY if is_urgent else MERGE_DELAY
     if index not in plan.relocating or view.voter_slot_counts[index] < VOTER_COUNT:
         return Merge(target), delay

@@ -41,7 +41,9 @@ class CapacityModel:
         memory_level = min([peer.memory_level for peer in peers], default=UNKNOWN_LEVEL)
         disk_level = min([peer.disk_level for peer in peers], default=UNKNOWN_LEVEL)
         loads = [
-            each.load for each in records if each.load.byte_count and each.load.descriptor_count
+            record.load
+            for record in records
+            if record.load.byte_count and record.load.descriptor_count
         ]
         self.min_capacity = math.inf  # No member has less.
         if UNKNOWN_LEVEL in (memory_level, disk_level) or not loads:
@@ -107,7 +109,7 @@ def compute_fair_sizes(capacities: Sequence[float], row_count: float) -> list[fl
     for index, capacity in enumerate(sorted(capacities)):
         size = remaining_count / (len(capacities) - index)
         if size <= TARGET_USE * capacity:
-            return [min(size, TARGET_USE * each) for each in capacities]
+            return [min(size, TARGET_USE * range_capacity) for range_capacity in capacities]
         remaining_count -= TARGET_USE * capacity
     total = sum(capacities)
     return [row_count * capacity / total for capacity in capacities]

@@ -229,7 +229,10 @@ def count_donors(view: RingView, recipient: int, indices: Sequence[int]) -> int:
     """Return how many of `indices` have a learner that would improve the spread of `recipient`."""
     spread = Spread(get_expected_members(view.records[recipient]))
     return sum(
-        any(spread.compute_gain(each.peer) for each in view.list_movable_learners(index, recipient))
+        any(
+            spread.compute_gain(learner.peer)
+            for learner in view.list_movable_learners(index, recipient)
+        )
         for index in indices
     )
 

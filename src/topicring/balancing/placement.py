@@ -111,7 +111,7 @@ def tolerate_saturated_voter(states: list[MemberState]) -> list[MemberState]:
     [voter] = suspects
     if not (voter.is_lagging and voter.impairment is Impairment.SLOW_APPENDS):
         return states
-    return [dataclasses.replace(each, is_tolerated=each is voter) for each in states]
+    return [dataclasses.replace(state, is_tolerated=state is voter) for state in states]
 
 
 def plan_members(

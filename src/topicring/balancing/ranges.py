@@ -178,7 +178,7 @@ def _take_relocation(
     """Remove the first of `skipped` and `merges` whose group can take half of range `index`."""
 
     def is_suitable(merge: _Merge) -> bool:
-        low, high = sorted(view.fair_sizes[each] for each in (merge.source, index))
+        low, high = sorted(view.fair_sizes[range_index] for range_index in (merge.source, index))
         has_room = view.sizes[index] / 2 <= view.max_sizes[merge.source]
         return has_room and high <= SIMILAR_GROUP_RATIO * low
 

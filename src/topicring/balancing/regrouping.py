@@ -82,7 +82,7 @@ class _Planner:
             voters = [member for member in record.members if member.is_voter]
             self._voters[index] = self._build_candidates(index, voters)
         self._ranking = sorted(
-            self._voters, key=lambda index: -sum(each.capacity for each in self._voters[index])
+            self._voters, key=lambda index: -sum(voter.capacity for voter in self._voters[index])
         )
         self._available = {
             index
@@ -179,10 +179,16 @@ class _Planner:
         self, voter: _Candidate, candidates: Iterable[_Candidate]
     ) -> Iterator[_Candidate]:
         """Yield the unused `candidates` that would not break a limit of the voters' spread."""
-        others = [each.member for each in self._voters[voter.range_index] if each is not voter]
-        unused = (each for each in candidates if each.member.peer.name not in self._used_names)
+        others = [other.member for other in self._voters[voter.range_index] if other is not voter]
+        unused = (
+            candidate
+            for candidate in candidates
+            if candidate.member.peer.name not in self._used_names
+        )
         names = {member.peer.credential_name for member in others}
-        possible = (each for each in unused if each.member.peer.credential_name not in names)
+        possible = (
+            candidate for candidate in unused if candidate.member.peer.credential_name not in names
+        )
         for candidate in islice(possible, MAX_CANDIDATE_COUNT):
             aliases = find_region_aliases([*others, voter.member, candidate.member])
             spread = Spread(others, aliases)
@@ -193,15 +199,17 @@ class _Planner:
     def _substitute_voter(self, old: _Candidate, new: _Candidate) -> None:
         voters = self._voters[old.range_index]
         voters[voters.index(old)] = new
-        self._used_names.update(each.member.peer.name for each in (old, new))
+        self._used_names.update(candidate.member.peer.name for candidate in (old, new))
 
     def _list_learners(self, index: int) -> list[_Candidate]:
         """Return the largest first."""
         if index not in self._learners:
             members = get_live_members(self._view.records[index])
-            learners = [each for each in members if not (each.is_voter or each.peer.avoids_voting)]
+            learners = [
+                member for member in members if not (member.is_voter or member.peer.avoids_voting)
+            ]
             candidates = self._build_candidates(index, learners)
-            self._learners[index] = sorted(candidates, key=lambda each: -each.capacity)
+            self._learners[index] = sorted(candidates, key=lambda learner: -learner.capacity)
         return self._learners[index]
 
     def _build_candidates(self, index: int, members: list[Member]) -> list[_Candidate]:

@@ -224,7 +224,7 @@ class RingView:
         self._other_capacities: list[float] = []  # Of the groups that will soon have a range.
         if not self.is_constrained:
             return
-        self.capacities = [model.compute_group_capacity(each.members) for each in self.records]
+        self.capacities = [model.compute_group_capacity(record.members) for record in self.records]
         self.learner_capacities = list(map(self._find_learner_capacity, range(len(self.records))))
         self._other_capacities = [
             model.compute_group_capacity(records[key].members) for key in self.split_target_ids

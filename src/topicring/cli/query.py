@@ -222,9 +222,13 @@ def _format_csv(hits: list[Hit]) -> str:
 
 def _print_facets(answer: FacetResponse, as_csv: bool) -> None:
     rows = [
-        (name, each.value if isinstance(each.value, str) else json.dumps(each.value), each.count)
+        (
+            name,
+            facet.value if isinstance(facet.value, str) else json.dumps(facet.value),
+            facet.count,
+        )
         for name, counts in answer.facets.items()
-        for each in counts
+        for facet in counts
     ]
     if as_csv:
         output = io.StringIO("facet,value,count\n")

@@ -85,7 +85,9 @@ class Geometry:
             return
         cached = previous._split_regions() if previous else {}
         regions = [cached.get(interval) or compute_region(grid, interval) for interval in intervals]
-        self._boxes = np.ascontiguousarray(np.concatenate([each.boxes for each in regions], axis=2))
+        self._boxes = np.ascontiguousarray(
+            np.concatenate([region.boxes for region in regions], axis=2)
+        )
         self._box_ends = np.cumsum([len(region.paths) for region in regions], dtype=np.int64)
         self._paths = [path for region in regions for path in region.paths]
         tree = grid.tree or PlaneTree(np.empty(0, build_plane_type(grid.dimensions)))

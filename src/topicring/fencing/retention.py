@@ -183,7 +183,9 @@ class CopyRetention:
             await self._gossip.refresh_routes(interval, REFRESH_TIMEOUT)
             hints = self._gossip.range_map.get_records(interval)
             records = await gather_results(*(fetch_fresh_record(self._context, x) for x in hints))
-            return not IntervalSet(each.interval for each in records if each).find_gaps(interval)
+            return not IntervalSet(record.interval for record in records if record).find_gaps(
+                interval
+            )
 
         return all(await gather_results(*map(confirm_interval, intervals)))
 

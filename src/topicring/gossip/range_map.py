@@ -54,7 +54,7 @@ class RangeMap:
         """Return a map that later records do not change, for another thread to read."""
         other = copy.copy(self)
         other._routes, other._starts = self._routes.copy(), self._starts.copy()
-        other._group_records = {key: each.copy() for key, each in self._group_records.items()}
+        other._group_records = {key: records.copy() for key, records in self._group_records.items()}
         return other
 
     def find_route(self, key: bytes) -> Route | None:

@@ -55,7 +55,7 @@ class Surveyor:
         now, layout_version = self._runtime.get_time(), self._range_map.layout_version
         if now >= self._expiry or layout_version != self._layout_version:
             records = self._range_map.get_records()
-            survey = Survey(self._runtime.get_wall_time(), {each.group_id for each in records})
+            survey = Survey(self._runtime.get_wall_time(), {record.group_id for record in records})
             await gather_results(self._ask_ranges(survey, records), self._ask_lost_peers(survey))
             self._survey, self._layout_version = survey, layout_version
             self._expiry = now + RESULT_LIFETIME

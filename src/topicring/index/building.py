@@ -130,7 +130,7 @@ def build_segment(
     structure, keys, vectors = _allocate_rows(row_count, dimensions)
     columns = list(zip(*parts, strict=True))
     parts.clear()
-    arrays: list[Any] = [np.concatenate(columns.pop(0), out=each) for each in (keys, vectors)]
+    arrays: list[Any] = [np.concatenate(columns.pop(0), out=output) for output in (keys, vectors)]
     arrays += map(_concatenate_arrays, columns)
     columns.clear()
     rows = _RowData(*arrays[:-2])
@@ -179,7 +179,9 @@ def choose_dictionary(rows: RowSelection, candidates: Sequence[Dictionary]) -> D
     sample = rows.take(indices[:: 1 + int(lengths[indices].sum()) // SAMPLE_BYTES])
     if candidates and len(sample):
         holdout = sample.take(np.arange(0, len(sample), HOLDOUT_STEP)).read_payloads()
-        if suitable := next((each for each in candidates if each.suits_payloads(holdout)), None):
+        if suitable := next(
+            (candidate for candidate in candidates if candidate.suits_payloads(holdout)), None
+        ):
             return suitable
     return train_dictionary(sample.read_payloads())
 

@@ -111,7 +111,7 @@ class RowLookup:
                 *lookups,
                 (pairs[pairs[:, 0].argsort()] if len(pairs) > 1 else pairs).ravel(),
             ]
-        return self._intersect_rows(self._read_rows(directory, each) for each in lookups)
+        return self._intersect_rows(self._read_rows(directory, lookup) for lookup in lookups)
 
     def _read_rows(self, directory: Directory, boundaries: Rows) -> Bits | None:
         blocks = find_blocks(directory.first_postings, directory.run_starts, boundaries)

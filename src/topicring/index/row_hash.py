@@ -42,4 +42,6 @@ class RowHasher:
         return bool(self._unread_rows)
 
     def compute_digest(self) -> bytes:
-        return xxhash.xxh3_128_digest(b"".join(each.digest() for each in self._column_hashes))
+        return xxhash.xxh3_128_digest(
+            b"".join(column_hash.digest() for column_hash in self._column_hashes)
+        )

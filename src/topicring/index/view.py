@@ -197,7 +197,8 @@ class TableView:
             searches.append(PendingSearch(search, self._segments, self._columns))
         results = zip(shared, run_searches(searches), searches, strict=True)
         return [
-            self._build_result(query, hits, each.search.radius) for query, hits, each in results
+            self._build_result(query, hits, pending.search.radius)
+            for query, hits, pending in results
         ]
 
     def _build_result(self, query: Query, encoded_hits: bytes, radius: float) -> FilteredHits:

@@ -84,9 +84,9 @@ class Joiner:
         contacts, self.contacts = self.contacts, ()
         record = await self._wait_for_record(group_id) if group_id else None
         newer_ids = [
-            each.group_id
-            for each in self._range_map.get_records()
-            if each.protocol_version > endpoint.local.version
+            known.group_id
+            for known in self._range_map.get_records()
+            if known.protocol_version > endpoint.local.version
         ]
         avoided_ids = {*dissolved_ids, *self._avoided_ids, *newer_ids}
         if is_surplus_worker(context.manifest, self._range_map.get_records(), endpoint.local):

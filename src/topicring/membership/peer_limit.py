@@ -16,7 +16,10 @@ def check_peer_limit(
 
     A credential that is listed is never refused, and one that needs a replacement is not counted.
     """
-    members = [*own_members, *(m for each in records for m in each.members + each.absent_members)]
+    members = [
+        *own_members,
+        *(m for record in records for m in record.members + record.absent_members),
+    ]
     members = [member for member in members if member.peer.institution == peer.institution]
     if any(member.peer.credential_name == peer.credential_name for member in members):
         return

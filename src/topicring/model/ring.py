@@ -123,7 +123,9 @@ class RangeRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @property
     def protocol_version(self) -> int:
         """The group admits no peer of a lower version."""
-        return min((each.peer.version for each in self.members + self.absent_members), default=0)
+        return min(
+            (member.peer.version for member in self.members + self.absent_members), default=0
+        )
 
     def get_leader(self) -> PeerInfo | None:
         for member in self.members:
@@ -141,18 +143,20 @@ def get_live_members(record: RangeRecord) -> Sequence[Member]:
 
 def can_adopt_keys(source: Sequence[Member], target: Sequence[Member]) -> bool:
     """Keys never move to a group that has fewer voters, unless it has VOTER_COUNT."""
-    source_count, target_count = (sum(m.is_voter for m in each) for each in (source, target))
+    source_count, target_count = (sum(m.is_voter for m in members) for members in (source, target))
     return target_count >= min(VOTER_COUNT, source_count)
 
 
 def would_merge_exclude_peers(source: RangeRecord, records: Sequence[RangeRecord]) -> bool:
     """Return whether no other group admits a member of `source`, which can wait for its upgrade."""
     members = get_live_members(source)
-    versions = [each.protocol_version for each in records if each.group_id != source.group_id]
+    versions = [record.protocol_version for record in records if record.group_id != source.group_id]
     lowest_version = min(versions, default=0)
     return any(member.peer.version < lowest_version for member in members)
 
 
 def get_expected_members(record: RangeRecord) -> Sequence[Member]:
     """Return the members that the group has if all return that have not been replaced."""
-    return record.members + tuple(each for each in record.absent_members if each.slot is not None)
+    return record.members + tuple(
+        member for member in record.absent_members if member.slot is not None
+    )

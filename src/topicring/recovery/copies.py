@@ -74,7 +74,7 @@ class CopyReader:
             return []
         key = self._membership.quarantine.added_count, *await self._context.disk.list_quarantined()
         if (reports := self._reports.get(key)) is None:
-            reports = [describe_stored_copy(each, local) async for each in self._load_copies()]
+            reports = [describe_stored_copy(copy, local) async for copy in self._load_copies()]
             self._reports = {key: reports}
         return reports
 
@@ -94,7 +94,7 @@ class CopyReader:
     async def _find_copy(self, identity: Identity) -> StoredReplica | None:
         """Of two copies with one identity, as from a restored directory, the longer log counts."""
         local = self._context.endpoint.local
-        copies = [each async for each in self._load_copies() if each.identity == identity]
+        copies = [copy async for copy in self._load_copies() if copy.identity == identity]
         return max(copies, key=lambda x: describe_stored_copy(x, local).last_position, default=None)
 
     async def load_state(self, identity: Identity | None) -> RangeState:

@@ -122,12 +122,12 @@ class QuarantineCleaner:
                 for record in range_map.get_records()
             )
         records = list(filter(None, [range_map.get_record(copy.group_id)]))
-        for each in list_copies([copy]):
-            await self._gossip.refresh_routes(each.interval, REFRESH_TIMEOUT)
-            records += range_map.get_records(each.interval)
+        for held_copy in list_copies([copy]):
+            await self._gossip.refresh_routes(held_copy.interval, REFRESH_TIMEOUT)
+            records += range_map.get_records(held_copy.interval)
         peers = [member.peer for record in records for member in record.members]
         for fence in fences.fences:
-            if any(each.group_id == copy.group_id for each in fence.restorations):
+            if any(restoration.group_id == copy.group_id for restoration in fence.restorations):
                 peers += fence.peers
         replies = await fetch_survey_replies(self._context.endpoint, peers, fences, CALL_TIMEOUT)
         return is_redundant(copy, origin, fences.fences, replies, min_copy_count)

@@ -246,7 +246,9 @@ class Replica:
                 state.table.count_rows(state.interval), handoff=self._summarize_handoff()
             ),
             lease_mode=log.configuration.settings.lease_mode,
-            absent_members=tuple(each for each in log.configuration.members if each.is_absent),
+            absent_members=tuple(
+                member for member in log.configuration.members if member.is_absent
+            ),
         )
 
     def _get_acknowledged_index(self) -> int:

@@ -91,7 +91,7 @@ class SpaceMonitor:
     def record_spare_bytes(self, member_id: MemberId, byte_count: int) -> None:
         now = self._context.runtime.get_time()
         self._spare_reports = {
-            key: each for key, each in self._spare_reports.items() if each[1] > now
+            key: report for key, report in self._spare_reports.items() if report[1] > now
         }
         self._spare_reports[member_id] = byte_count, now + IDLE_CHECK_PERIOD + _REPORT_LIFETIME
 
@@ -100,7 +100,7 @@ class SpaceMonitor:
         if not self._spare_reports:
             return None
         now, cost = self._context.runtime.get_time(), self._estimate_record_cost(scope)
-        reports = filter(None, (self._spare_reports.get(each.id) for each in self._get_voters()))
+        reports = filter(None, (self._spare_reports.get(voter.id) for voter in self._get_voters()))
         return min((count for count, end in reports if end > now and count < cost), default=None)
 
     def find_free_record_bytes(self) -> float:

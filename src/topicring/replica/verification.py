@@ -134,7 +134,7 @@ class RowVerifier:
         state = self._machine.state
         # A member that replays its log hashes only for the last check.
         is_outdated = any(
-            type(each) is RowCheck for each in reversed(self._machine.pending.values())
+            type(command) is RowCheck for command in reversed(self._machine.pending.values())
         )
         if is_outdated or (self._check and self._check.is_hashing) or state.interval is None:
             return
@@ -175,7 +175,9 @@ class RowVerifier:
             return
         if self._log.is_changing_members:
             raise UnavailableError("the voters are changing")
-        voters = {each.peer.name: each.peer for each in configuration.members if each.is_voter}
+        voters = {
+            member.peer.name: member.peer for member in configuration.members if member.is_voter
+        }
         check_id = generate_id(self._context.runtime.rng)
         await self._append_command(RowCheck(check_id))
         hashes: dict[str, RowHash] = {}
@@ -186,7 +188,9 @@ class RowVerifier:
             if not peers:
                 break
             results = await gather_results(*(self._fetch_hash(peer, check_id) for peer in peers))
-            hashes |= {peer.name: each for peer, each in zip(peers, results, strict=True) if each}
+            hashes |= {
+                peer.name: result for peer, result in zip(peers, results, strict=True) if result
+            }
             for row_hash, count in Counter(hashes.values()).most_common(1):
                 if 2 * count > len(voters) and count >= MIN_AGREEING_COUNT:
                     await self._append_command(RowVerdict(check_id, row_hash))
@@ -194,8 +198,10 @@ class RowVerifier:
                     return
             await asyncio.sleep(delay)
             delay = min(2 * delay, MIN_PERIOD)
-        if len({each.release for each in hashes.values()}) < len(set(hashes.values())):
-            digests = ", ".join(f"{name} has {each.digest.hex()}" for name, each in hashes.items())
+        if len({row_hash.release for row_hash in hashes.values()}) < len(set(hashes.values())):
+            digests = ", ".join(
+                f"{name} has {row_hash.digest.hex()}" for name, row_hash in hashes.items()
+            )
             self.warning.set(
                 f"the voters' rows differ, and no majority agrees, so all keep serving: {digests}; "
                 "run `topicring sync` for the range's publishers"

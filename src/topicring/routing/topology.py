@@ -132,7 +132,9 @@ class Topology:
             return self._filter_relays([m for m in members if m.peer.name not in excluded_names])
 
         paths, choose = self.get_paths(record), self._rng.choice
-        partners = [each.peer for each in paths.linked if not self._endpoint.has_failed(each.peer)]
+        partners = [
+            member.peer for member in paths.linked if not self._endpoint.has_failed(member.peer)
+        ]
         is_partner = any(peer.name == target.name for peer in partners)
         siblings = [] if is_relayed else filter_relays(self.list_linked_siblings())
         if siblings and target.region == self._local.region and not is_partner:

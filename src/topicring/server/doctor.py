@@ -187,7 +187,9 @@ class Doctor:
             f"other peers can connect to {address}",
             "check --advertise and --peer-listen, and open the peer port in the firewall",
         )
-        failures = {p: each.large_failure for p, each in reports.items() if not each.small_failure}
+        failures = {
+            p: report.large_failure for p, report in reports.items() if not report.small_failure
+        }
         if not failures:
             return inbound, Finding("large frames", "skipped", "needs the inbound port")
         return inbound, _evaluate_failures(

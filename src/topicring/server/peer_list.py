@@ -33,7 +33,7 @@ def describe_peers(peer: Peer, survey: Survey) -> api.PeerList:
             if peer.gossip.is_gateway
             else _describe_peer(local, "impaired", survey.wall_time, cause="no_range")
         )
-    ordered = sorted(peers.values(), key=lambda each: (_STATE_ORDER.index(each.state), each.name))
+    ordered = sorted(peers.values(), key=lambda peer: (_STATE_ORDER.index(peer.state), peer.name))
     return api.PeerList(ordered, sorted(map(format_id, survey.silent_ids)))
 
 

@@ -81,8 +81,10 @@ class RenewalService:
             credentials = self._contexts.credentials
             self._gossip.share_set(SET_NAME, map(str.encode, credentials.root_updates))
             issuers = certificates.decode_chain(credentials.certificate)[1:]
-            limited = [each for each in issuers if certificates.read_limits(each).revision]
-            self._share_institutions([certificates.encode_chain(each).encode() for each in limited])
+            limited = [issuer for issuer in issuers if certificates.read_limits(issuer).revision]
+            self._share_institutions(
+                [certificates.encode_chain(issuer).encode() for issuer in limited]
+            )
             try:
                 await self._contexts.save_renewal()
             except UnavailableError as error:
@@ -118,11 +120,12 @@ class RenewalService:
                 self._verifier.institution_limits[found.institution] = found.limits
         first_root, *later_roots = roots.current.roots
         self._institution_certificates = {
-            digest: each
-            for digest, each in known.items()
-            if each.root_number >= first_root.number and (later_roots or each.limits.revision)
+            digest: certificate
+            for digest, certificate in known.items()
+            if certificate.root_number >= first_root.number
+            and (later_roots or certificate.limits.revision)
         }
-        return [each.pem for each in self._institution_certificates.values()]
+        return [certificate.pem for certificate in self._institution_certificates.values()]
 
     async def _handle_certificate(self, chain: str, sender: Sender) -> bool:
         is_relayed = self._endpoint.local.is_gateway  # No command can dial it.

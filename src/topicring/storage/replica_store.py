@@ -430,7 +430,7 @@ class ReplicaStore:
         """Return the paths named `<prefix>-<number>`, in ascending order of number."""
         parts = (name.partition("-") for name in self._file_system.list_names(self._data_directory))
         suffixes = [suffix for start, _, suffix in parts if start == prefix and suffix.isdecimal()]
-        return [f"{self._data_directory}/{prefix}-{each}" for each in sorted(suffixes, key=int)]
+        return [f"{self._data_directory}/{prefix}-{suffix}" for suffix in sorted(suffixes, key=int)]
 
     def _find_next_path(self, prefix: str) -> str:
         numbers = [int(path.rpartition("-")[2]) for path in self._list_directories(prefix)]

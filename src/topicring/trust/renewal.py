@@ -43,7 +43,9 @@ class Renewer:
         authority = self._authority
         own_pem = (authority.stored.institution_certificate or "").encode()
         known = select_certificates([own_pem, *self._institution_pems], authority.roots)
-        return sorted(each.pem for each in known.values() if each.limits.revision)
+        return sorted(
+            certificate.pem for certificate in known.values() if certificate.limits.revision
+        )
 
     def list_outdated_peers(self, revocations: RevocationList, is_forced: bool) -> set[str]:
         """Return the names whose last certificate from this directory is valid, and due."""

@@ -54,7 +54,7 @@ class ListMachine:
         self.tracked += entries
 
     def discard_entries(self, first_index):
-        self.tracked = [each for each in self.tracked if each.index < first_index]
+        self.tracked = [entry for entry in self.tracked if entry.index < first_index]
 
     def apply_entry(self, entry):
         assert self.tracked.pop(0) == entry
@@ -183,7 +183,10 @@ class Cluster:
         await leader.process.run(leader.log.change_members(members))
         create = functools.partial(create_learner, configuration=leader.log.configuration)
         await asyncio.gather(
-            *(each.start(functools.partial(create, identity=each.identity)) for each in servers)
+            *(
+                server.start(functools.partial(create, identity=server.identity))
+                for server in servers
+            )
         )
         return servers
 

@@ -50,7 +50,7 @@ class Processor:
 
     def get_spare_time(self):
         """As `Runtime.get_spare_cpu_time`."""
-        idle_time = sum(max(each, self._scheduler.now) for each in self._free_times)
+        idle_time = sum(max(free_time, self._scheduler.now) for free_time in self._free_times)
         return (idle_time - self._busy_time) / min(len(self._free_times), 4)
 
     def get_busy_time(self):

@@ -157,7 +157,11 @@ class Drive:
     def list_files(self):
         """Return the path and the node of each immutable file of the replica."""
         nodes = self.file_system.walk_nodes()
-        return [each for each in nodes if re.fullmatch(r"/replica-\d+/.*\.file", each[0])]
+        return [
+            path_and_node
+            for path_and_node in nodes
+            if re.fullmatch(r"/replica-\d+/.*\.file", path_and_node[0])
+        ]
 
     @property
     def is_failing(self):

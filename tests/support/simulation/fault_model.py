@@ -215,7 +215,7 @@ class FaultModel:
                 for entry in node.drive.image.replica.entries:
                     if entry.members and entry.index > periods[-1].index:
                         pending[entry.index, entry.term] = entry.members
-        return periods + [_ConfigurationPeriod(key[0], each) for key, each in pending.items()]
+        return periods + [_ConfigurationPeriod(key[0], members) for key, members in pending.items()]
 
     def _get_learners(self, period):
         return [m for m in period.members if not m.is_voter and not m.is_absent]

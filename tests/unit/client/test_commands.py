@@ -122,7 +122,9 @@ def test_status_shows_the_capacity_and_use_of_each_range(run_command, server):
         sizes = dict.fromkeys(("byte_count", "memory_bytes"), 128 * 1024)
         record = create_record(index, interval, descriptor_count=1024, **sizes)
         levels = dict.fromkeys(("memory_level", "disk_level"), encode_capacity(4**index << 19))
-        members = tuple(replace(each, peer=replace(each.peer, **levels)) for each in record.members)
+        members = tuple(
+            replace(member, peer=replace(member.peer, **levels)) for member in record.members
+        )
         records.append(replace(record, members=members))
     server.peer.set_records(records)
     output = run_command("status", "--ranges").stdout

@@ -138,7 +138,7 @@ async def test_cancelled_call_is_settled_and_its_invalid_row_blocks_nothing(serv
             with pytest.raises(TimeoutError):
                 await asyncio.wait_for(asyncio.gather(*writes, return_exceptions=True), 0.2)
         descriptor_id = await client.register([1, 2, 3], "s")
-    assert [each for _, each in server.coordinator.cancelled] == [descriptor_id]
+    assert [cancelled_id for _, cancelled_id in server.coordinator.cancelled] == [descriptor_id]
 
 
 async def test_write_that_got_no_connection_has_a_known_outcome(monkeypatch):

@@ -31,7 +31,10 @@ class ProxiedRange(ScriptedShell):
             return EXPIRED
         records = self._records.setdefault(request.headers["Idempotency-Key"], {})
         is_deletion = "/delete" in request.target
-        flags = {each: records.setdefault(each, each in self._stored_ids) for each in ids}
+        flags = {
+            descriptor_id: records.setdefault(descriptor_id, descriptor_id in self._stored_ids)
+            for descriptor_id in ids
+        }
         self._stored_ids.difference_update(ids if is_deletion else ())
         results = [{"id": descriptor_id, "deleted": flag} for descriptor_id, flag in flags.items()]
         response = HttpResponse(200, json.dumps({"results": results}).encode())

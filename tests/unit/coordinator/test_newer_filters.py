@@ -53,7 +53,9 @@ async def test_only_the_newer_filter_of_a_batch_is_refused(version, is_live, con
 async def test_only_a_range_of_version_6_gets_the_newer_request_fields(version, fields):
     exchange = FakeExchange(range_count=1)
     members = exchange.true_map.get_record(0).members
-    members = tuple(replace(each, peer=replace(each.peer, version=version)) for each in members)
+    members = tuple(
+        replace(member, peer=replace(member.peer, version=version)) for member in members
+    )
     exchange.update_group(0, members=members)
     exchange.gossip.merge_records(exchange.true_map.get_records())
     exchange.endpoint._handle_call = lambda peer, method, request: (

@@ -207,7 +207,11 @@ async def test_members_that_their_group_reports_are_called_last(field):
     record = exchange.true_map.get_record(3)
     for healthy in record.members:
         ids = [member.id for member in record.members if member is not healthy]
-        value = [(each, Impairment.SLOW_APPENDS) for each in ids] if field == "impairments" else ids
+        value = (
+            [(member_id, Impairment.SLOW_APPENDS) for member_id in ids]
+            if field == "impairments"
+            else ids
+        )
         exchange.update_group(3, load=RangeLoad(**{field: tuple(value)}))
         exchange.gossip.merge_records(exchange.true_map.get_records())
         await check_query(exchange, exchange.get_vector(3), k=1)

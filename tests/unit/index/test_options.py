@@ -193,15 +193,22 @@ def test_random_facets_and_fields():
     for _ in range(60):
         query, interval, expected = draw_query(rng, reference)
         descriptors = [json.loads(hit[2]) for hit in expected]
-        keys = ["source", "metadata.", *(f"metadata/{each}" for each in rng.sample(POINTERS, 3))]
+        keys = [
+            "source",
+            "metadata.",
+            *(f"metadata/{pointer}" for pointer in rng.sample(POINTERS, 3)),
+        ]
         facets = tuple(parse_field(key, "facet") for key in keys)
         hits = decode_hits(table.freeze_view().search(replace(query, facets=facets), interval))
         values = [[json.loads(line or b"null") for line in hit[2].split(b"\n")] for hit in hits]
-        assert values == [[get_value(key, each) for key in keys] for each in descriptors]
+        assert values == [
+            [get_value(key, descriptor) for key in keys] for descriptor in descriptors
+        ]
         hits = decode_hits(table.freeze_view().search(replace(query, fields=("x",)), interval))
         assert [json.loads(hit[2]) for hit in hits] == [
-            each | {"metadata": {name: v for name, v in each["metadata"].items() if name == "x"}}
-            for each in descriptors
+            descriptor
+            | {"metadata": {name: v for name, v in descriptor["metadata"].items() if name == "x"}}
+            for descriptor in descriptors
         ]
 
 
@@ -221,7 +228,9 @@ def test_an_index_keeps_every_match_of_random_filters():
     for _ in range(600):
         descriptors = ({"publisher": "a", "source": "source", "metadata": m} for m in metadata)
         conditions = draw_filter(rng)
-        counts.add(count := sum(matches_filter(conditions, each) for each in descriptors))
+        counts.add(
+            count := sum(matches_filter(conditions, descriptor) for descriptor in descriptors)
+        )
         assert count_indexed_hits(table, conditions) == count, conditions
     assert len(counts) > 60
 

@@ -36,7 +36,7 @@ class ModelCopy(NamedTuple):
 def recover_copies(copies, generation, choose_rival=None):
     """Return the new group's copy, or None if that needs an operator and `choose_rival` is None."""
     known = {fence.generation: fence for copy in copies for fence in copy.fences}
-    fences = [known[each] for each in sorted(known, reverse=True)]
+    fences = [known[generation] for generation in sorted(known, reverse=True)]
     holders = [copy.build_holder() for copy in copies]
     choice = choose_copy(holders, fences)
     if choice.copy is None:

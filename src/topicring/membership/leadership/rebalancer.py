@@ -223,7 +223,9 @@ class Rebalancer:
         rows = StateSize.from_load(own.load).scale(share)
         # The deduplication records move too, even if the range has no rows.
         record_share = 1.0 if edge == own.interval else min(share, 1.0)
-        encoded, in_memory = (round(record_share * each) for each in state.history.estimate_bytes())
+        encoded, in_memory = (
+            round(record_share * byte_count) for byte_count in state.history.estimate_bytes()
+        )
         size = rows.add_records(encoded, in_memory)
         await self._check_capacity(target, size, needs_all)
 

@@ -52,7 +52,9 @@ class StopGranter:
         # No other task runs from this check until the append.
         if obstacle := self._find_obstacle(confirmed, name, ()):
             return obstacle
-        others = [each for each in list_active_grants(self._context, replica) if each.name != name]
+        others = [
+            grant for grant in list_active_grants(self._context, replica) if grant.name != name
+        ]
         grant = StopGrant(name, incarnation, log.get_voter_time() + GRANT_DURATION)
         self._wait_expiries.pop(name, None)
         await replica.propose(StopGrants((*others, grant)), CHANGE_TIMEOUT)

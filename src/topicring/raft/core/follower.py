@@ -273,7 +273,10 @@ class Follower:
         for offset, entry in enumerate(entries):
             if not log.has_entry(entry.index, entry.term):
                 log.append(entries[offset:])
-                if any(not each.command and each.members is None for each in entries[offset:]):
+                if any(
+                    not appended.command and appended.members is None
+                    for appended in entries[offset:]
+                ):
                     self.sync_index = max(self.sync_index, log.last_index)  # It probes the disk.
                 break
         if log.configuration is not configuration:

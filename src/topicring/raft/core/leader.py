@@ -84,8 +84,10 @@ class Leader:
         self._voter_time_offset = 0.0  # From the monotonic clock.
         self._inherit_leases(campaign, now)
         if self._electors:
-            ids = {each for each, vote in self._electors.items() if vote.has_copy}
-            followers = (item for each, item in self.tracker.followers.items() if each in ids)
+            ids = {member_id for member_id, vote in self._electors.items() if vote.has_copy}
+            followers = (
+                item for member_id, item in self.tracker.followers.items() if member_id in ids
+            )
             self.tracker.electors = [self.tracker.own, *followers]
 
     @property

@@ -264,7 +264,9 @@ class Driver:
     def _begin_id_check(self, cause: str, is_stall: bool) -> None:
         configuration = self._log.configuration
         # A snapshot of one host restores all of its members, and a suspend stalls them all.
-        is_one_host = {each.peer.host for each in configuration.members} == {self._local.peer.host}
+        is_one_host = {member.peer.host for member in configuration.members} == {
+            self._local.peer.host
+        }
         if self._is_running and not is_one_host and configuration.version >= PROTOCOL_VERSION_6:
             on_result = functools.partial(self._finish_id_check, cause)
             self._id_check = IdCheck(

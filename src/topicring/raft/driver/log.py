@@ -283,7 +283,9 @@ class ReplicatedLog(Driver):
     def resign(self, successor_ids: Sequence[MemberId]) -> None:
         """If this member leads, stop at once, and let one of `successor_ids` campaign."""
         if (leader := self._node.leader) is not None:
-            if known_ids := [each for each in successor_ids if each in leader.tracker.followers]:
+            if known_ids := [
+                member_id for member_id in successor_ids if member_id in leader.tracker.followers
+            ]:
                 leader.resign(known_ids)
             self._schedule_flush()
 

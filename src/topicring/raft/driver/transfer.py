@@ -168,7 +168,7 @@ class SnapshotSource:
                 self._runtime.rng.random(),
             )
 
-        members = [each.member for each in (leader.tracker.own, *followers)]
+        members = [progress.member for progress in (leader.tracker.own, *followers)]
         # Without its admission, a new copy could lack entries that its peer had synced on a lost
         # disk. An index that is not yet applied would block a first commit that needs this copy.
         min_index = max(local.log.base_index, self._applier.configuration.index)
@@ -191,7 +191,7 @@ class SnapshotSource:
 
     async def serve_files(self, request: FilePartRequest) -> list[bytes]:
         transfer = self._find_transfer(request)
-        files = transfer.files if transfer else {each.ref: each for each in self._disk.list_files()}
+        files = transfer.files if transfer else {file.ref: file for file in self._disk.list_files()}
         if (byte_count := sum(count for _, _, count in request.spans)) > MAX_PART_BYTES:
             raise InvalidRequestError(f"spans must have at most {MAX_PART_BYTES} bytes in all")
         for ref, offset, count in request.spans:

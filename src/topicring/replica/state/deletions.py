@@ -35,7 +35,7 @@ class RecentDeletions:
     ) -> None:
         """Record an applied command. `names` is its result of `find_affected_names`."""
         if isinstance(result, list) and names:  # Of a MergedWrite.
-            result = b"".join(each for each in result if isinstance(each, bytes))
+            result = b"".join(outcomes for outcomes in result if isinstance(outcomes, bytes))
         if isinstance(command, Takeover) and result:
             self._floor = index
         elif result is True or (isinstance(result, bytes) and RowOutcome.APPLIED in result):
@@ -68,7 +68,9 @@ def find_affected_names(state: RangeState, command: DecodedCommand) -> Iterable[
         return ()
     if command.publisher is not None:
         return (command.publisher,)
-    if publishers := [each.publisher for each in command.requests if each.publisher is not None]:
+    if publishers := [
+        request.publisher for request in command.requests if request.publisher is not None
+    ]:
         return publishers  # A MergedWrite has no deletions of both publishers and administrators.
     # An administrator deletes anyone's.
     return dict.fromkeys(state.table.select_keys(command.keys).gather_publishers())

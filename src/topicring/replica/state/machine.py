@@ -120,7 +120,9 @@ class RangeMachine:
     def _prune_unacknowledged(self) -> None:
         limit = self.get_acknowledged_index()
         if next(iter(self.unacknowledged), sys.maxsize) <= limit:  # The indices ascend.
-            self.unacknowledged = {i: each for i, each in self.unacknowledged.items() if i > limit}
+            self.unacknowledged = {
+                i: write for i, write in self.unacknowledged.items() if i > limit
+            }
 
     def _track_write(self, write: Write, index: int) -> None:
         """Call before `write` is applied."""

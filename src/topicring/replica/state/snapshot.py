@@ -50,6 +50,7 @@ class RangeCapture:
         """`table` takes the place of the rows of `state`."""
         self._history = state.history.capture()
         self._table = table or state.table.capture()
+        dictionary = state.dictionary
         self._header = _Header(
             state.interval,
             state.generation,
@@ -61,7 +62,7 @@ class RangeCapture:
             recovery_floor=state.history.recovery_floor,
             last_write_index=state.last_write_index,
             stop_grants=state.stop_grants,
-            dictionary=(each.data, each.ratio) if (each := state.dictionary) else None,
+            dictionary=(dictionary.data, dictionary.ratio) if dictionary else None,
         )
 
     def persist(self, store: FileStore) -> Content:

@@ -79,10 +79,10 @@ class WriteAppender:
         waiting, self._waiting, self._keys, self._cost = self._waiting, {}, set(), 0
         for writes in waiting.values():
             if len(writes) >= MIN_MERGED_COUNT:
-                self._append_waiting(writes, *merge_writes([each[:2] for each in writes]))
+                self._append_waiting(writes, *merge_writes([queued[:2] for queued in writes]))
             else:
-                for each in writes:
-                    self._append_waiting([each], each.command, each.write)
+                for queued in writes:
+                    self._append_waiting([queued], queued.command, queued.write)
 
     def _append_waiting(
         self, writes: Sequence[_WaitingWrite], command: TimedWrite, write: Write
@@ -90,8 +90,8 @@ class WriteAppender:
         try:
             result = self.append_write(command, write)
         except TopicringError as error:  # Nothing was appended.
-            for each in writes:
-                fail_future(each.result, error)
+            for queued in writes:
+                fail_future(queued.result, error)
         else:
             result.add_done_callback(functools.partial(_distribute_result, writes))
 
@@ -99,8 +99,8 @@ class WriteAppender:
 def _distribute_result(writes: Sequence[_WaitingWrite], future: asyncio.Future[object]) -> None:
     result = future.exception() or future.result()
     results = result if isinstance(result, list) else [result] * len(writes)
-    for each, own_result in zip(writes, results, strict=True):
-        resolve_future(each.result, own_result)
+    for queued, own_result in zip(writes, results, strict=True):
+        resolve_future(queued.result, own_result)
 
 
 def merge_writes(pairs: Sequence[tuple[AttributedWrite, Write]]) -> tuple[MergedWrite, Write]:

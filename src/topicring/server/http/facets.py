@@ -64,7 +64,9 @@ class _ValueCounter:
         """Count a field's JSON text, which is empty for null. Return its number of elements."""
         is_list = text.startswith(b"[")
         elements = list(map(bytes, _ELEMENTS_DECODER.decode(text))) if is_list else [text]
-        for key in {self._get_key(each) for each in elements if each not in (b"", b"null")}:
+        for key in {
+            self._get_key(element) for element in elements if element not in (b"", b"null")
+        }:
             self._counts[key] += count
         return len(elements) + 1
 

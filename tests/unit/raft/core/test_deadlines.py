@@ -88,7 +88,7 @@ def test_commit_waits_although_two_wall_clocks_are_ahead():
 
 
 def test_many_members_of_one_institution_count_as_one_clock():
-    group = start_group(learner_count=7, get_institution=lambda each: str(min(each, 7)))
+    group = start_group(learner_count=7, get_institution=lambda index: str(min(index, 7)))
     freeze_holder(group)
     for member_id in (1, *range(7, 13)):
         group[member_id].wall_clock_error = 86_400
@@ -308,7 +308,7 @@ def test_one_host_mode_needs_one_known_boot_and_one_host_name(change):
 
 
 def test_members_of_several_institutions_on_one_host_count_as_one_clock():
-    group = start_group(learner_count=7, get_host=lambda each: f"host{each if each < 7 else 1}")
+    group = start_group(learner_count=7, get_host=lambda index: f"host{index if index < 7 else 1}")
     freeze_holder(group)
     for member_id in (1, *range(7, 13)):
         group[member_id].wall_clock_error = 86_400
