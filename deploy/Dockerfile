@@ -1,4 +1,4 @@
-# One topicring peer. Build in the repository's root; docs/containers.md describes its use:
+# One topicring peer. Build in the repository's root; docs/operator.md describes its use:
 #   docker build --file deploy/Dockerfile --tag topicring .
 
 FROM python:3.11-slim

@@ -30,7 +30,7 @@ Each peer had its own network namespace and `--host`. Clients sent 60 operations
 - a paused majority of which one voter reboots.
 
 The checker imports nothing from the product. It was written for release 0.4, and first reported thousands of `request_expired` refusals. Since 0.5 those are
-[documented](../docs/replication.md#retries) for a key that is older than its request's timeout, so it now accepts exactly those, allowing for the stepped clocks.
+[documented](../src/topicring/replica/README.md#retries) for a key that is older than its request's timeout, so it now accepts exactly those, allowing for the stepped clocks.
 
 It detected all 13 kinds of planted corruption in the history of the 15 peers with quorum reads: 41 to 50 of 50 stale, omitted, duplicated or lost results, 30 of 50 unmarked partial answers,
 and 14 of 50 counts that were off by 1. Falsified write outcomes gave violations on 14 to 35 rows for 50 mutations. A corruption that a concurrent write explains is no violation.

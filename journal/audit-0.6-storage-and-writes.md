@@ -40,7 +40,7 @@ timings below show only orders of magnitude. No unsynced write was lost, because
 | `sync` of 60,000 sources | f6603def | SIGKILL amid its writes; export and restore | Equal to the file |
 | The fault campaign, 21 peers | e2e482ad | Every fault, seed 61 | No violation in 70,000 requests |
 | Bounds of fitted cells | 39c82b2d | 6 samples from 1e-25 to 1e12, with rows and queries unlike them | No bound above a distance in 13,284 rankings |
-| [Search in words](../docs/text-search.md), as written | 686dcdff | Bad texts, a missing model, 46 variants of a CSV catalog | No misreading, and clear refusals |
+| [Search in words](../docs/analyst.md#search-in-words), as written | 686dcdff | Bad texts, a missing model, 46 variants of a CSV catalog | No misreading, and clear refusals |
 
 ## Findings
 

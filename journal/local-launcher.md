@@ -71,7 +71,7 @@ now restarts whenever one more peer listens or is ready, and peers of an existin
 
 ## The systemd unit
 
-The steps of docs/operations.md ran in an emulated Debian 12 machine with systemd 252, beside 4 other peers. The
+The steps of docs/operator.md ran in an emulated Debian 12 machine with systemd 252, beside 4 other peers. The
 package was installed and its kernels were compiled beforehand. `systemd-analyze verify` was silent. The peer joined,
 served HTTPS and metrics, reloaded, stopped in 1.0 s (the limit is 90 s), kept its watermark across a stop, was
 restarted after SIGKILL, and stayed stopped after `leave`. The unit needed no change. A separate first start, with

@@ -72,7 +72,7 @@ With a hot topic, the busiest peers are at first the learners that move to its g
 about 10% of a core. [After that](one-machine.md#a-hot-topic) they are the leaders, at 5%.
 `benchmarks/one_machine.sh` gave the figures of the dedicated machine.
 
-With a [fitted grid](../docs/fitted-grid.md) (`--sample`), a query contacts 2.7 / 11 peers.
+With a [fitted grid](../docs/administrator.md#fit-the-grid) (`--sample`), a query contacts 2.7 / 11 peers.
 `--group-size 10` halves the disk use, for
 [a third more CPU per query](group-size.md). Compile the kernels first (`make install`): peers forked
 from a process that compiled them use about 25 MiB more.

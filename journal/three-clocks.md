@@ -9,7 +9,7 @@ fault model now tolerates any two faulty institutions. `formal/deadlines.pml` sh
 
 ## Design
 
-[docs/replication.md](../docs/replication.md#clocks) has the rules. Only the first option was built.
+[The package's README](../src/topicring/raft/README.md#lease-modes) has the rules. Only the first option was built.
 
 | Option | Assessment |
 |---|---|

@@ -235,7 +235,7 @@ Only fewer messages would reach 2.2 ms. Two such designs were only reasoned abou
 
 A batch costs little more than one write, but at 10 writes a second it takes 100 ms or more to collect. That
 is too slow at peak load. On a saturated machine a write waits that long anyway. So the
-[period follows the leader's loop lag](../docs/overload.md#write-batching).
+[period follows the leader's loop lag](../src/topicring/replica/README.md#write-batching).
 
 100 peers in groups of 20, with 250,000 descriptors and 50 writes a second, shared 3 cores with the load
 generator. Batching was switched in the running exchange: off, on, on, off, off, on. A stage took 12 s.

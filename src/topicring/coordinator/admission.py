@@ -2,7 +2,7 @@
 
 Each class of request has its own limits on cost, of which no client can take all. They protect a
 peer that is saturated by its own clients. When its host or other peers' calls saturate it, the shed
-level refuses a share of the offered cost, from the flows that offer the most. See docs/overload.md.
+level refuses a share of the offered cost, from the flows that offer the most. See README.md.
 """
 
 import asyncio

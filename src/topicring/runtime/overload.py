@@ -3,7 +3,7 @@
 A peer derives its level from the lag of its own event loop, and reports it in every reply. Lag
 rises when the process is saturated and when it waits for a core, but not with network latency or
 with the failure of another peer. A peer that lags without shedding reports a *lag level* instead,
-by which coordinators steer their calls to other hosts. See docs/overload.md.
+by which coordinators steer their calls to other hosts. See coordinator/README.md.
 """
 
 import asyncio

@@ -1,6 +1,6 @@
 """A replica's log file: its checkpoint, and then one record for each append.
 
-A checkpoint writes a new file, and renames it over the old one. See docs/storage.md for the format.
+A checkpoint writes a new file, and renames it over the old one. See README.md for the format.
 
 Only the last append can be unsynced, so only it can be torn. An invalid record is therefore damage
 if a valid one follows it, or if it starts below the *synced length* at the start of the file.
