@@ -267,6 +267,29 @@ def test_a_corrupt_copy_does_not_keep_its_peer_from_rejoining(harness):
         await harness.wait_until_stable()
 
 
+def test_a_corrupt_copy_is_kept_until_every_key_has_a_live_majority(harness, monkeypatch):
+    monkeypatch.setattr(quarantine.QuarantineCleaner, "_lacks_space", lambda _: True)
+
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        for node in nodes:
+            node.kill()
+        damaged, running, *stopped = nodes
+        damaged.drive.corrupt()
+        damaged.start()
+        running.start()
+        await harness.wait_until(lambda: damaged.drive.image.quarantined, 0.002)
+        # A range record outlives its group's majority, and no peer may have noticed the loss yet.
+        monkeypatch.setattr(quarantine, "find_leaderless_ids", lambda *_: [])
+        await asyncio.sleep(4 * quarantine.MAX_DELAY)
+        assert damaged.peer.gossip.range_map.is_complete
+        assert damaged.drive.image.quarantined
+        for node in stopped:
+            node.start()
+        await harness.wait_until(lambda: not damaged.drive.image.quarantined)
+
+
 def test_a_later_term_is_preferred_to_a_longer_log(harness):
     @harness.run_test
     async def run_steps():

@@ -89,7 +89,9 @@ class CopyRetention:
 
     async def confirm_captured_keys(self) -> bool:
         """After a removal, return whether all keys of the capture, if any, have live owners."""
-        return self._capture is None or await self._confirm_owners([self._capture.interval])
+        if (capture := self._capture) is None:
+            return True
+        return await confirm_owners(self._context, self._gossip, [capture.interval])
 
     async def save_capture(self, replica: Replica, state: RangeState | None = None) -> bool:
         """Quarantine the capture if it is needed. Return False if the disk cannot take it.
@@ -101,7 +103,7 @@ class CopyRetention:
             if (capture := self._capture) is None:
                 return True
             intervals = self._find_dropped_intervals(capture, replica, state)
-            if await self._confirm_owners(intervals):
+            if await confirm_owners(context, self._gossip, intervals):
                 return True
             space = await context.disk.measure_space()
             if space.free_bytes < capture.byte_count + COPY_MARGIN_SHARE * space.margin_bytes:
@@ -178,16 +180,19 @@ class CopyRetention:
                 newest = view
         return capture.interval.subtract(newest.interval) if newest.interval else [capture.interval]
 
-    async def _confirm_owners(self, intervals: Sequence[Interval]) -> bool:
-        async def confirm_interval(interval: Interval) -> bool:
-            await self._gossip.refresh_routes(interval, REFRESH_TIMEOUT)
-            hints = self._gossip.range_map.get_records(interval)
-            records = await gather_results(*(fetch_fresh_record(self._context, x) for x in hints))
-            return not IntervalSet(record.interval for record in records if record).find_gaps(
-                interval
-            )
 
-        return all(await gather_results(*map(confirm_interval, intervals)))
+async def confirm_owners(
+    context: ReplicaContext, gossip: Gossip, intervals: Sequence[Interval]
+) -> bool:
+    """Return whether the owner of each key commits an entry on 3 disks during this call."""
+
+    async def confirm_interval(interval: Interval) -> bool:
+        await gossip.refresh_routes(interval, REFRESH_TIMEOUT)
+        hints = gossip.range_map.get_records(interval)
+        records = await gather_results(*(fetch_fresh_record(context, hint) for hint in hints))
+        return not IntervalSet(record.interval for record in records if record).find_gaps(interval)
+
+    return all(await gather_results(*map(confirm_interval, intervals)))
 
 
 def _is_out_of_contact(replica: Replica) -> bool:

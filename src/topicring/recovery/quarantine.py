@@ -5,12 +5,14 @@ import logging
 
 from msgspec.structs import replace
 
+from topicring.curve.interval import KEY_SPACE
 from topicring.fencing.quarantine_store import CopyOrigin, QuarantineStore
+from topicring.fencing.retention import confirm_owners
 from topicring.gossip.gossip import Gossip
 from topicring.health.liveness import find_leaderless_ids
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.errors import TopicringError
-from topicring.model.ring import COPY_COUNT, get_live_members
+from topicring.model.ring import COPY_COUNT
 from topicring.recovery.copies import (
     describe_stored_copy,
     list_commands,
@@ -117,10 +119,9 @@ class QuarantineCleaner:
     ) -> bool:
         range_map, fences = self._gossip.range_map, self._membership.fences
         if copy is None:  # No recovery can read it. Its keys are unknown, so all must be healthy.
-            return not (range_map.gaps or find_leaderless_ids(range_map, ())) and all(
-                sum(member.is_voter for member in get_live_members(record)) >= COPY_COUNT
-                for record in range_map.get_records()
-            )
+            # The map may be stale, so it only saves the calls that would fail.
+            may_be_healthy = not (range_map.gaps or find_leaderless_ids(range_map, ()))
+            return may_be_healthy and await confirm_owners(self._context, self._gossip, [KEY_SPACE])
         records = list(filter(None, [range_map.get_record(copy.group_id)]))
         for held_copy in list_copies([copy]):
             await self._gossip.refresh_routes(held_copy.interval, REFRESH_TIMEOUT)

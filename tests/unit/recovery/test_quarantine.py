@@ -202,12 +202,14 @@ async def test_peer_with_space_deletes_only_retained_and_excess_copies(
 
 
 @pytest.mark.parametrize(
-    ("leaderless_ids", "voter_count", "expected"), [((), 3, True), ((2,), 3, False), ((), 2, False)]
+    ("leaderless_ids", "are_owners_confirmed", "expected"),
+    [((), True, True), ((2,), True, False), ((), False, False)],
 )
 async def test_corrupt_copy_is_deleted_only_in_a_healthy_ring(
-    ring, monkeypatch, leaderless_ids, voter_count, expected
+    ring, monkeypatch, leaderless_ids, are_owners_confirmed, expected
 ):
     ring.copies = [None]
     ring.leaderless_ids.update(leaderless_ids)
-    monkeypatch.setattr(quarantine, "get_live_members", lambda record: record.members[:voter_count])
+    confirm_owners = mock.AsyncMock(return_value=are_owners_confirmed)
+    monkeypatch.setattr(quarantine, "confirm_owners", confirm_owners)
     assert bool(await delete_copy(ring)) == expected
