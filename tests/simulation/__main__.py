@@ -2,6 +2,7 @@
 
 import functools
 import sys
+from pathlib import Path
 
 import click
 
@@ -43,6 +44,12 @@ def run_seed(overrides, is_logging, seed):
 @click.command()
 @click.option("--seeds", required=True, callback=parse_seeds, help="N, or A..B inclusive.")
 @click.option("--jobs", "job_count", type=click.IntRange(1), default=1, help="Worker processes.")
+@click.option(
+    "--results",
+    "results_path",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="Append each seed's line to this file, and skip the seeds that it has.",
+)
 @click.option("--log", "is_logging", is_flag=True, help="Print the log, in virtual time.")
 @click.option("--peers", "peer_count", type=click.IntRange(3), help="Initial peer count.")
 @click.option(
@@ -69,11 +76,11 @@ def run_seed(overrides, is_logging, seed):
     type=click.Choice([*RECOVERY_FAULTS, *ROLLBACK_FAULTS, MISTAKEN_RECOVERY]),
     help="Runs last.",
 )
-def main(seeds, job_count, is_logging, **options):
+def main(seeds, job_count, results_path, is_logging, **options):
     """Simulate an exchange under faults. The seed determines each option that is not given."""
     overrides = {name: value for name, value in options.items() if value is not None}
     run = functools.partial(run_seed, overrides, is_logging)
-    run_campaign(run, seeds, job_count, "--seeds N --log")
+    run_campaign(run, seeds, job_count, "--seeds N --log", results_path)
 
 
 if __name__ == "__main__":

@@ -6,25 +6,37 @@ import gc
 import multiprocessing
 import time
 import traceback
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, as_completed
 
 import click
 
 
-def run_campaign(run, cases, job_count, replay_options):
-    """Call `run(case)`, which returns a `Report`, for all `cases`. Then raise if any failed."""
+def run_campaign(run, cases, job_count, replay_options, results_path=None):
+    """Call `run(case)`, which returns a `Report`, for all `cases`. Then raise if any failed.
+
+    Each result is appended to `results_path`, and a case that has one there does not run again.
+    """
     run_case = functools.partial(_run_case, run, len(cases) == 1)
-    totals, failed_cases = collections.Counter(), []
-    for case, (text, counters) in zip(cases, _map_cases(run_case, cases, job_count), strict=True):
+    totals, has_passed = collections.Counter(), _read_results(results_path)
+    remaining_cases = [case for case in cases if str(case) not in has_passed]
+    for case, (text, counters) in _map_cases(run_case, remaining_cases, job_count):
         click.echo(text)
-        if counters is None:
-            failed_cases.append(str(case))
-        else:
-            totals += counters
-    click.echo(" ".join(f"{name}={count}" for name, count in sorted(totals.items())))
+        if results_path:
+            with results_path.open("a") as file:
+                print(text.splitlines()[-1], file=file)
+        has_passed[str(case)] = counters is not None
+        totals.update(counters)
+    failed_cases = [name for name in map(str, cases) if not has_passed[name]]
+    click.echo(" ".join(f"{name}={count}" for name, count in sorted((+totals).items())))
     click.echo(f"{len(cases) - len(failed_cases)} of {len(cases)} runs passed")
     if failed_cases:
         raise click.ClickException(f"{' '.join(failed_cases)} failed; replay with {replay_options}")
+
+
+def _read_results(path):
+    """Return whether each recorded case has passed, by its name."""
+    lines = path.read_text().splitlines() if path and path.exists() else []
+    return {name: outcome == "ok" for outcome, name, *_ in map(str.split, lines)}
 
 
 def _run_case(run, has_traceback, case):
@@ -47,8 +59,13 @@ def _run_case(run, has_traceback, case):
 
 
 def _map_cases(run_case, cases, job_count):
+    """Yield each case and its result, in the order in which they finish."""
     if job_count == 1:
-        yield from map(run_case, cases)
+        yield from ((case, run_case(case)) for case in cases)
         return
-    with ProcessPoolExecutor(job_count, multiprocessing.get_context("fork")) as executor:
-        yield from executor.map(run_case, cases)
+    executor = ProcessPoolExecutor(job_count, multiprocessing.get_context("fork"))
+    try:
+        futures = {executor.submit(run_case, case): case for case in cases}
+        yield from ((futures[future], future.result()) for future in as_completed(futures))
+    finally:
+        executor.shutdown(cancel_futures=True)
