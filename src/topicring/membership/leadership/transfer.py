@@ -2,7 +2,8 @@
 
 The followers' delays are measured from the leader, so they cannot show that it is the slow one.
 A leader that sees a symptom therefore compares itself with its voters. If they are slow too, or
-if two of them have already handed over for that reason, the cause is general, and it stays.
+if two of them have handed over for that reason and the symptom has continued since, the cause is
+general, and it stays.
 """
 
 import asyncio
@@ -60,6 +61,8 @@ PAUSED_LAG_CALL_TIMEOUT = 15.0  # A leader that hardly runs reads a reply second
 COMPARISON_PAUSE = 3.0
 # An unresponsive leader relies on a comparison of up to this age that found its voters starved.
 COMPARISON_LIFETIME = 30.0
+# After this long without a symptom, the cause for which earlier leaders handed over has ended.
+GENERAL_CAUSE_TIMEOUT = 30.0
 
 
 class LeadershipTransfer:
@@ -82,6 +85,7 @@ class LeadershipTransfer:
         self._health = health
         self._voters_starved_until = -math.inf
         self._started_at = context.runtime.get_time()
+        self._general_cause_expiry = self._started_at + GENERAL_CAUSE_TIMEOUT
 
     async def run(self) -> None:
         while True:
@@ -97,6 +101,7 @@ class LeadershipTransfer:
 
         while True:
             await log.control_changed.wait_until(awaits_first_commit)
+            self._general_cause_expiry = self._runtime.get_time() + GENERAL_CAUSE_TIMEOUT
             if await self._is_unresponsive(LAG_SAMPLE_INTERVAL):
                 self._resign_leadership(Impairment.CPU_STARVED)
 
@@ -152,8 +157,9 @@ class LeadershipTransfer:
     async def _is_unresponsive(self, delay: float) -> bool:
         is_starved, is_paused = await self._sample_timer(delay)
         is_unresponsive = is_starved or (is_paused and await self._is_paused_alone())
-        is_general = self._runtime.get_time() < self._voters_starved_until
-        return is_unresponsive and not (is_general or self._have_others_resigned())
+        if not is_unresponsive or self._have_others_resigned(Impairment.CPU_STARVED):
+            return False
+        return self._runtime.get_time() >= self._voters_starved_until
 
     async def _sample_timer(self, delay: float) -> tuple[bool, bool]:
         """Return whether the timer waited too long for a core, and whether a pause delayed it."""
@@ -239,9 +245,14 @@ class LeadershipTransfer:
             state for state in states if state.member.is_voter and state.member.id != self._own_id
         ]
 
-    def _have_others_resigned(self) -> bool:
-        count = sum(state.avoids_leading for state in self._list_other_voters())
-        return count >= VOTER_COUNT - COPY_COUNT
+    def _have_others_resigned(self, symptom: Impairment) -> bool:
+        """Call at each occurrence of `symptom`. Return whether earlier leaders had its cause."""
+        now, get_health = self._runtime.get_time(), self._log.get_member_health
+        reports = [get_health(s.member.id).reported_impairment for s in self._list_other_voters()]
+        if now > self._general_cause_expiry or reports.count(symptom) < VOTER_COUNT - COPY_COUNT:
+            return False
+        self._general_cause_expiry = now + GENERAL_CAUSE_TIMEOUT
+        return True
 
     def _request_cpu_reports(self, timeout: float) -> list[asyncio.Future[CpuReport]]:
         return [
@@ -264,7 +275,7 @@ class LeadershipTransfer:
         return True
 
     async def _is_slower_than_voters(self, impairment: Impairment) -> bool:
-        if self._have_others_resigned():
+        if self._have_others_resigned(impairment):
             return False
         calls = self._request_cpu_reports(LAG_CALL_TIMEOUT)
         own_lag = await measure_lag(self._runtime)
