@@ -30,8 +30,8 @@ from topicring.files.rows import (
 )
 from topicring.files.spilling import Entries, SpilledArray, count_partitions
 from topicring.files.text_vectors import TextVectors
-from topicring.model import api, error_texts
-from topicring.model.errors import InvalidRequestError, UnavailableError
+from topicring.model import api
+from topicring.model.errors import ErrorReason, InvalidRequestError, UnavailableError
 from topicring.model.keys import KEY_STRING
 
 _BATCH_ROW_COUNT = 500
@@ -189,7 +189,7 @@ def _list_digests(
         try:
             page = client.list_digests(cursor, publisher=publisher, durable=True)
         except InvalidRequestError as error:
-            if error_texts.UNKNOWN_PATH not in str(error):
+            if error.reason != ErrorReason.UNKNOWN_PATH:
                 raise
             page = api.DigestPage(None, b"", None)
         if page.ids is None:
