@@ -2,46 +2,36 @@
 
 from collections.abc import Callable, Iterable
 from dataclasses import replace
-from typing import Protocol
 
 import numpy as np
 
 from topicring.balancing.balancer import Cut
 from topicring.curve.interval import KEY_BYTES, Interval, decode_boundary, find_shortest_boundary
+from topicring.replica.state.range_state import RowStatistics
 
 # With fewer keys than this, their quantiles say little about where later keys will fall.
 MIN_KEY_COUNT = 16
 _SIZE_SAMPLE_COUNT = 1024
 
 
-class RowDistribution(Protocol):
-    """What a cut needs of a replica's table."""
-
-    def count_rows(self, interval: Interval) -> int: ...
-
-    def get_key_at_rank(self, interval: Interval, rank: int) -> bytes: ...
-
-    def sample_row_bytes(self, interval: Interval, count: int) -> list[int]: ...
-
-
 def find_edge(
-    cut: Cut, interval: Interval, table: RowDistribution, written_keys: Iterable[bytes]
+    cut: Cut, interval: Interval, rows: RowStatistics, written_keys: Iterable[bytes]
 ) -> Interval | None:
     """Return the edge of `interval` that `cut` describes, or None if it is too narrow to cut."""
     if cut.boundary is not None:
-        edge = _find_fixed_edge(cut, cut.boundary, interval, table)
+        edge = _find_fixed_edge(cut, cut.boundary, interval, rows)
         if edge or cut.fallback is None:
             return edge
         cut = cut.fallback
     sample = sorted({key for key in written_keys if key in interval})
-    row_count = table.count_rows(interval)
+    row_count = rows.count_rows(interval)
     if cut.basis == "writes" and len(sample) >= MIN_KEY_COUNT:
         boundary = _find_boundary(cut, len(sample), sample.__getitem__)
     elif row_count >= MIN_KEY_COUNT:
         boundary = _find_boundary(
-            _convert_to_row_shares(cut, interval, table),
+            _convert_to_row_shares(cut, interval, rows),
             row_count,
-            lambda rank: table.get_key_at_rank(interval, rank),
+            lambda rank: rows.get_key_at_rank(interval, rank),
         )
     else:
         start = decode_boundary(interval.start)
@@ -53,16 +43,16 @@ def find_edge(
 
 
 def _find_fixed_edge(
-    cut: Cut, boundary: bytes, interval: Interval, table: RowDistribution
+    cut: Cut, boundary: bytes, interval: Interval, rows: RowStatistics
 ) -> Interval | None:
     if not interval.start < boundary < interval.end:
         return None
-    edge, row_count = _build_edge(cut, interval, boundary), table.count_rows(interval)
+    edge, row_count = _build_edge(cut, interval, boundary), rows.count_rows(interval)
     if row_count < MIN_KEY_COUNT:
         return edge
-    cut = _convert_to_row_shares(cut, interval, table)
+    cut = _convert_to_row_shares(cut, interval, rows)
     return (
-        edge if cut.min_fraction <= table.count_rows(edge) / row_count <= cut.max_fraction else None
+        edge if cut.min_fraction <= rows.count_rows(edge) / row_count <= cut.max_fraction else None
     )
 
 
@@ -72,9 +62,9 @@ def _build_edge(cut: Cut, interval: Interval, boundary: bytes) -> Interval:
     return Interval(boundary, interval.end)
 
 
-def _convert_to_row_shares(cut: Cut, interval: Interval, table: RowDistribution) -> Cut:
+def _convert_to_row_shares(cut: Cut, interval: Interval, rows: RowStatistics) -> Cut:
     """The balancer's shares are of bytes, and the rows at an edge may be larger than the rest."""
-    sizes = np.array(table.sample_row_bytes(interval, _SIZE_SAMPLE_COUNT))
+    sizes = np.array(rows.sample_row_bytes(interval, _SIZE_SAMPLE_COUNT))
     totals = np.cumulative_sum(sizes if cut.side == "low" else sizes[::-1], include_initial=True)
     low, high = np.interp(
         [cut.min_fraction, cut.max_fraction], totals / totals[-1], np.linspace(0, 1, len(totals))

@@ -186,8 +186,7 @@ class CopyReader:
 
     async def _export_interval(self, identity: Identity, interval: Interval) -> Iterator[bytes]:
         state = await self.load_state(identity)
-        for part in KEY_SPACE.subtract(interval):
-            state.table.delete_interval(part)
+        state.delete_rows_outside(interval)
         return RangeCapture(state).export_chunks()
 
 
@@ -228,7 +227,7 @@ def summarize_state(state: RangeState) -> StateSummary:
         state.generation,
         state.outgoing,
         state.incoming,
-        state.table.count_rows(KEY_SPACE),
+        state.rows.count_rows(KEY_SPACE),
         get_issue_time(last_request) if last_request else None,
     )
 

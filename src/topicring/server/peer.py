@@ -206,7 +206,7 @@ class Peer:
             status,
             interval=state.interval,
             generation=state.generation,
-            descriptor_count=state.table.count_rows(state.interval) if state.interval else 0,
+            descriptor_count=state.rows.count_rows(state.interval) if state.interval else 0,
             stored_bytes=replica.space.stored_bytes,
             clock_error=log.clock_error,
             term=log.term,

@@ -56,15 +56,15 @@ class RecordPublisher:
                 unreachable_ids.append(state.member.id)
             if state.is_reachable and state.impairment is not None:
                 impairments.append((state.member.id, state.impairment))
-        table = replica.state.table  # During a handoff, it also has rows outside the interval.
-        share = record.load.descriptor_count / max(1, table.row_count)
+        rows = replica.state.rows
+        share = record.load.descriptor_count / max(1, rows.row_count)
         size = replica.machine.estimate_table_size().scale(share)
         if replica.log.configuration.version < PROTOCOL_VERSION_6:
             size = size.adapt_to_release_0_5()
         load = msgspec.structs.replace(
             record.load,
             **msgspec.structs.asdict(size),
-            outside_bounds_count=table.count_outside_bounds(record.interval),
+            outside_bounds_count=rows.count_outside_bounds(record.interval),
             query_rate=sum(replica.log.get_member_health(m.id).read_rate for m in record.members),
             write_rate=replica.write_meter.rate,
             unreachable_ids=tuple(unreachable_ids),

@@ -219,7 +219,7 @@ class Rebalancer:
         self, own: RangeRecord, target: RangeRecord, edge: Interval, needs_all: bool = False
     ) -> None:
         state = self._replica.state
-        share = state.table.count_rows(edge) / max(1, own.load.descriptor_count)
+        share = state.rows.count_rows(edge) / max(1, own.load.descriptor_count)
         rows = StateSize.from_load(own.load).scale(share)
         # The deduplication records move too, even if the range has no rows.
         record_share = 1.0 if edge == own.interval else min(share, 1.0)
@@ -305,7 +305,7 @@ class Rebalancer:
 
     def _find_edge(self, own: RangeRecord, cut: Cut) -> Interval | None:
         replica = self._replica
-        return find_edge(cut, own.interval, replica.state.table, replica.written_key_sample)
+        return find_edge(cut, own.interval, replica.state.rows, replica.written_key_sample)
 
     async def _hand_off_edge(self, own: RangeRecord, target: RangeRecord, edge: Interval) -> None:
         handoff = await self._transfer_edge(own, _build_participant(target), edge)

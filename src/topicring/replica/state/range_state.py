@@ -1,11 +1,12 @@
 """The replicated state of one group."""
 
 import enum
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
-from topicring.curve.interval import Interval
+from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.index.compression import Dictionary
 from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest
@@ -19,6 +20,21 @@ class WriteRejection(enum.Enum):
     NOT_WRITABLE = enum.auto()
     EXPIRED = enum.auto()
     RECORD_FULL = enum.auto()
+
+
+class RowStatistics(Protocol):
+    """All that packages other than `replica` may know of the table."""
+
+    @property
+    def row_count(self) -> int: ...
+
+    def count_rows(self, interval: Interval) -> int: ...
+
+    def count_outside_bounds(self, interval: Interval) -> int: ...
+
+    def get_key_at_rank(self, interval: Interval, rank: int) -> bytes: ...
+
+    def sample_row_bytes(self, interval: Interval, count: int) -> list[int]: ...
 
 
 class RangeState:
@@ -35,6 +51,11 @@ class RangeState:
         self.history = RequestHistory()
 
     @property
+    def rows(self) -> RowStatistics:
+        """During a handoff, these include rows outside `interval`."""
+        return self.table
+
+    @property
     def handoff(self) -> Handoff | None:
         """The one handoff that this group takes part in."""
         progress = self.outgoing or self.incoming
@@ -46,6 +67,11 @@ class RangeState:
         if progress is None or (self.outgoing and self.outgoing.phase is SourcePhase.COPYING):
             return self.interval
         return remove_edge(self.interval, progress.handoff.interval)
+
+    def delete_rows_outside(self, interval: Interval) -> None:
+        """Only for a state that no log replicates, such as a recovery's copy."""
+        for part in KEY_SPACE.subtract(interval):
+            self.table.delete_interval(part)
 
     def can_evict_records(self, last_issue_time_ms: int) -> bool:
         """Not during a handoff, which copies the records and their evicted spans separately."""
