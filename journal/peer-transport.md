@@ -5,8 +5,10 @@ memory per link both matter. Figures are from `benchmarks/peer_calls.py` with on
 alternating, three runs each. CPU covers both ends. The machine's load average was above 100 on 32
 cores, so differences under about 25% are noise.
 
-Peer links and HTTPS connections share only `transport/tls_records.py`, which splits and encrypts records. A common connection class was rejected:
-a link defers handshakes, coalesces frames and handles one record without a further Python call, while an HTTPS connection must write after the client's EOF.
+Peer links and HTTPS connections extend one class, `TlsStream` in `transport/tls_stream.py`. It has the `ssl.SSLObject`, its BIOs and the writing of records.
+Each keeps its own decryption loop and end of connection, because there they share no rule: a link defers handshakes, coalesces frames and handles one record
+without a further Python call, while an HTTPS connection must write after the client's EOF. A base class, unlike a member object, adds no call and no
+allocation to a link. The review expected to delete 100 lines; the source stayed about as long, because only the set-up and the writes were duplicated.
 
 ## Who drives TLS
 

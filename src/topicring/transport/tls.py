@@ -14,7 +14,7 @@ import struct
 import time
 import weakref
 from collections.abc import Callable
-from typing import Any, cast
+from typing import Any
 
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.environment import SystemRuntime
@@ -39,12 +39,7 @@ from topicring.transport.sockets import (
     limit_connection_count,
     open_tunnel,
 )
-from topicring.transport.tls_records import (
-    RECORD_BYTES,
-    Buffer,
-    encrypt_records,
-    split_into_records,
-)
+from topicring.transport.tls_stream import RECORD_BYTES, Buffer, TlsStream, split_into_records
 from topicring.trust.names import identify_peer
 
 logger = logging.getLogger(__name__)
@@ -210,7 +205,7 @@ class _HandshakePacer:
         step()
 
 
-class _TlsConnection(asyncio.Protocol):
+class _TlsConnection(TlsStream):
     """One connection. `outcome` receives the result of the handshake; the server side has none."""
 
     # Each connection is cold when its frame arrives, and slots keep its state in one allocation.
@@ -222,22 +217,17 @@ class _TlsConnection(asyncio.Protocol):
         "_create_receiver",
         "_has_partial_frame",
         "_has_partial_record",
-        "_incoming",
         "_is_closed",
         "_outcome",
-        "_outgoing",
         "_pacer",
         "_reader",
         "_receiver",
         "_sent_bytes",
-        "_tls",
         "_traffic",
-        "_transport",
         "has_backlog",
         "remote_institution",
         "remote_name",
     )
-    _transport: asyncio.Transport
     _close_timer: asyncio.TimerHandle  # For the handshake, then for the certificate's expiry.
 
     def __init__(
@@ -249,11 +239,9 @@ class _TlsConnection(asyncio.Protocol):
         outcome: asyncio.Future[OSError | None] | None,
         server_name: str | None,
     ) -> None:
+        super().__init__(context, outcome is None, server_name)
         self.remote_name = self.remote_institution = ""
         self.has_backlog = False
-        self._incoming = ssl.MemoryBIO()
-        self._outgoing = ssl.MemoryBIO()
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, outcome is None, server_name)
         self._pacer = pacer
         self._traffic = traffic
         self._create_receiver = create_receiver
@@ -321,7 +309,7 @@ class _TlsConnection(asyncio.Protocol):
         self._pacer.schedule_step(self._advance_handshake)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
+        super().connection_made(transport)
         tcp_socket = transport.get_extra_info("socket")
         tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE)
@@ -380,7 +368,7 @@ class _TlsConnection(asyncio.Protocol):
     def _coalesce_frame(self, data: bytes) -> None:
         if len(data) > RECORD_BYTES:
             self._flush_frames()
-            self._write_records(data)
+            self._write_frames(data)
         elif self._coalesced is None:
             self._coalesced = bytearray(data)
             asyncio.get_running_loop().call_soon(self._flush_frames)
@@ -392,17 +380,10 @@ class _TlsConnection(asyncio.Protocol):
     def _flush_frames(self) -> None:
         data, self._coalesced = self._coalesced, None
         if data is not None:
-            self._write_records(data)
+            self._write_frames(data)
 
-    def _write_records(self, data: bytes | bytearray) -> None:
-        if self._transport.is_closing():
-            return
-        records = encrypt_records(self._tls, self._outgoing, data)
-        if len(records) == 1:
-            self._transport.write(records[0])
-        else:
-            self._transport.writelines(records)
-        self._sent_bytes += (byte_count := sum(map(len, records)))
+    def _write_frames(self, data: Buffer) -> None:
+        self._sent_bytes += (byte_count := self._write_records(data))
         self._traffic.sent_bytes += byte_count
 
     def _receive_handshake_data(self, data: Buffer) -> None:
@@ -419,7 +400,7 @@ class _TlsConnection(asyncio.Protocol):
             try:
                 self._tls.do_handshake()
             finally:
-                self._transport.write(self._outgoing.read())  # The next flight, or an alert.
+                self._flush_control_records()
             certificate: dict[str, Any] = self._tls.getpeercert() or {}
             self.remote_name, self.remote_institution = _read_subject(certificate)
         except ssl.SSLWantReadError:

@@ -23,7 +23,7 @@ from topicring.transport.endpoint import Endpoint
 from topicring.transport.frames import HEADER_BYTES, LENGTH, MAX_FRAME_BYTES
 from topicring.transport.link import MAX_QUEUED_BYTES
 from topicring.transport.tls import TlsNetwork
-from topicring.transport.tls_records import RECORD_BYTES
+from topicring.transport.tls_stream import RECORD_BYTES
 from topicring.trust.authority import Authority
 
 
