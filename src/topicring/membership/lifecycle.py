@@ -1,17 +1,15 @@
 """A peer's main loop: hold one membership after another, until the peer leaves or stops."""
 
 import asyncio
-import dataclasses
-import functools
 import logging
-import math
 from collections.abc import Awaitable, Callable
 
 from topicring.curve.interval import KEY_SPACE
 from topicring.fencing.fences import FenceSet
-from topicring.fencing.quarantine_store import CopyOrigin, QuarantineStore
+from topicring.fencing.quarantine_store import CopyOrigin
 from topicring.fencing.retention import CopyRetention, RetentionSpaceError
 from topicring.gossip.gossip import Gossip
+from topicring.membership.copy_warnings import MismatchWarning, describe_dispute
 from topicring.membership.departure import Departure
 from topicring.membership.duplicates import DuplicateMonitor
 from topicring.membership.elector import DisklessVoter
@@ -32,24 +30,19 @@ from topicring.membership.locator import MemberLocator
 from topicring.membership.membership import Membership
 from topicring.membership.new_groups import FoundedGroup, FounderOffer, RecoveredGroup
 from topicring.membership.rejoining import plan_rejoining
-from topicring.model.errors import InvalidRequestError, TopicringError, UnavailableError
+from topicring.membership.stored_copy import StoredCopy
+from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import GroupId, MemberId
 from topicring.protocol.membership_messages import FoundRequest, JoinReply, RemovalNotice
 from topicring.protocol.raft_state import Configuration, Lineage, Position, WatermarkEvidence
 from topicring.raft.core.errors import IdExpiredError, StateRollbackError
 from topicring.raft.core.forks import ForkLostError, RivalForkError
 from topicring.raft.driver.snapshots import ReloadRequiredError
-from topicring.raft.driver.startup import (
-    create_learner,
-    load_replica,
-    quarantine_replica,
-)
-from topicring.raft.driver.tombstones import TombstoneStore
+from topicring.raft.driver.startup import create_learner, load_replica, quarantine_replica
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
 from topicring.replica.state.range_state import RangeState
-from topicring.replica.state.snapshot import convert_stream
 from topicring.replica.verification import RowMismatchError
 from topicring.runtime.tasks import Signal, TaskSet
 from topicring.storage.disk import Identity, StoredReplica
@@ -62,7 +55,6 @@ MAX_DISSOLVED_GROUPS = 16
 FIRST_JOIN_DELAY = 0.1
 MAX_JOIN_DELAY = 3.0
 DISK_RETRY_DELAY = 20.0
-MISMATCH_REPORT_DURATION = 3600.0  # The repair takes seconds, but the cause may remain.
 RECOVERY_CHECK_PERIOD = 0.5
 RIVAL_ANNOUNCEMENT_PERIOD = 2.0
 # A disk that cannot take this much more would fail again at the next write.
@@ -77,10 +69,6 @@ class MembershipLifecycle:
         self.dissolved_groups: dict[GroupId, Lineage | None] = {}
         # Frees a closed replica, which would otherwise count against the next one.
         self.release_memory: Callable[[], Awaitable[None]] | None = None
-        self.tombstones = TombstoneStore(context.disk)
-        self.quarantine = QuarantineStore(context.disk)
-        self.retention = CopyRetention(context, gossip, self.quarantine)
-        self._stored_group_id: GroupId | None = None  # Of the replica on the disk.
         self._context = context
         self._gossip = gossip
         self._service = service
@@ -88,6 +76,9 @@ class MembershipLifecycle:
         self._locator = MemberLocator(context, gossip.range_map)
         self._departure = Departure(context, gossip.range_map)
         self._unknown_slots = self._departure.unknown_slots
+        self._copy = StoredCopy(context, self.fences, self._departure)
+        self.tombstones, self.quarantine = self._copy.tombstones, self._copy.quarantine
+        self.retention = CopyRetention(context, gossip, self.quarantine)
         self._search = GroupSearch(gossip.range_map, self._joiner, self._departure)
         self._fatal_error: asyncio.Future[TopicringError] = asyncio.Future()
         self._tasks = TaskSet()
@@ -100,7 +91,7 @@ class MembershipLifecycle:
         self._founding: FoundedGroup | None = None
         self._recovered_group: RecoveredGroup | None = None
         self._may_have_missed_recovery = False  # Between memberships. `FenceCheck` explains it.
-        self._mismatch = -math.inf, ""  # The end of its report, and the message.
+        self._mismatch_warning = MismatchWarning(context.runtime)
         self._was_member = False  # In an earlier membership of this process.
         duplicates = DuplicateMonitor(context, self._has_been_member, self._report_fatal_error)
         self.get_duplicate_error = duplicates.get_error
@@ -127,9 +118,8 @@ class MembershipLifecycle:
         return None if self.current else self._joiner.capacity_warning.message
 
     def get_mismatch_warning(self) -> str | None:
-        end_time, message = self._mismatch
-        if self._context.runtime.get_time() < end_time:
-            return f"this peer {message}; check the host's memory and installation"
+        if message := self._mismatch_warning.get_message():
+            return message
         return self.replica.verifier.warning.message if self.replica else None
 
     @property
@@ -140,48 +130,23 @@ class MembershipLifecycle:
     def is_copy_inaccessible(self) -> bool:
         """Whether the disk may have a replica that is not open: it failed, or is being changed."""
         is_open = bool(self.replica or self.fenced_replica)
-        return bool(self.disk_error) or (self._stored_group_id is not None and not is_open)
+        return bool(self.disk_error) or (self._copy.group_id is not None and not is_open)
 
     @property
     def has_rival_fork(self) -> bool:
         """Whether `fenced_replica` is closed because its group has two histories."""
         replica = self.fenced_replica
-        return replica is not None and self._find_rival(replica) is not None
+        return replica is not None and self._copy.find_rival(replica) is not None
 
     def describe_dispute(self) -> str | None:
         """Return why some keys stay stopped until an operator chooses between their copies."""
-        if self.has_rival_fork:
-            cause = "old or cloned disks have given the group two histories"
-        elif self.fences.is_disputed:
-            first, *others = self.fences.list_disputed_intervals() or [KEY_SPACE]
-            keys = f"{first} and {len(others)} more ranges" if others else str(first)
-            problem = "has a rival" if self.fences.has_rivals else "gave up a serving group"
-            cause = f"a recovery {problem}, so the keys {keys} are disputed"
-        else:
-            return None
-        return (
-            f"{cause}. Each side may have writes that the other lacks, and all copies are kept: "
-            "choose one with `topicring recover --keep PEER`"
-        )
+        return describe_dispute(self.fences, self.has_rival_fork)
 
     def read_watermarks(self) -> dict[GroupId, WatermarkEvidence]:
         return self._elector.read_watermarks()
 
     async def load_stored_replica(self) -> StoredReplica | None:
-        await self.tombstones.load()
-        await self.quarantine.load_origins()
-        convert = functools.partial(convert_stream, self._context.manifest)
-        if stored := await load_replica(self._context.disk, self._context.runtime.rng, convert):
-            # Vote requests can arrive before the log starts, and must get no copyless vote.
-            self._stored_group_id = stored.identity.group_id
-            self._context.endpoint.set_ring_id(stored.identity.ring_id)
-        is_gateway = self._context.endpoint.local.is_gateway
-        if is_gateway and (stored or await self._context.disk.list_quarantined()):
-            raise InvalidRequestError(
-                "--data-dir has a copy of a range, which no peer could reach behind --gateway; "
-                "start without it and run `topicring leave`, or use an empty directory"
-            )
-        return stored
+        return await self._copy.load_replica()
 
     async def start(self, stored: StoredReplica | None) -> None:
         """Call after gossip has loaded its contacts and fences."""
@@ -223,7 +188,7 @@ class MembershipLifecycle:
         """Return whether the disk has no copy of the group, and will get none as a founder."""
         self._offer.withdraw_if_expired()
         return not (
-            group_id == self._stored_group_id
+            group_id == self._copy.group_id
             or self.disk_error
             or self._context.endpoint.local.is_gateway
             or self._offer.member_id
@@ -345,7 +310,7 @@ class MembershipLifecycle:
                 if self.release_memory:
                     await self.release_memory()
             case Reloading():
-                await self._open_replica(await self.load_stored_replica())
+                await self._open_replica(await self._copy.load_replica())
             case Fenced() | Unassigned() if self._recovered_group:
                 await self._store_recovered_group(self._recovered_group)
             case Fenced():
@@ -392,8 +357,7 @@ class MembershipLifecycle:
                 is_fenced = True
         except (ForkLostError, StateRollbackError, RowMismatchError, RetentionSpaceError) as error:
             if isinstance(error, RowMismatchError):
-                end_time = self._context.runtime.get_time() + MISMATCH_REPORT_DURATION
-                self._mismatch = end_time, f"quarantined its copy of group {group_id:x}: {error}"
+                self._mismatch_warning.record_mismatch(group_id, error)
             notice, winner, origin = plan_rejoining(replica, error)
             membership.is_copy_redundant = False
             self._joiner.contacts = replica.log.list_contacts()
@@ -416,37 +380,17 @@ class MembershipLifecycle:
         is_redundant = membership.is_copy_redundant
         if is_redundant and not await self.retention.confirm_captured_keys():
             is_redundant, origin = False, CopyOrigin.RETAINED
-        await self._discard_replica(group_id, is_redundant, notice.position, winner, origin)
-
-    async def _discard_replica(
-        self,
-        group_id: GroupId,
-        is_redundant: bool,
-        position: Position | None = None,
-        winner: Lineage | None = None,
-        origin: CopyOrigin | None = None,
-    ) -> None:
-        disk = self._context.disk
-        await self.tombstones.record_removal(group_id, position, winner)
-        if winner is None:
-            self._departure.released_group_ids.add(group_id)
-        await (disk.delete() if is_redundant else self.quarantine.move_replica(origin))
-        self._stored_group_id = None
-
-    def _find_rival(self, replica: Replica) -> Lineage | None:
-        """Return the fork that keeps `replica` closed, until a recovery has fenced both."""
-        rival = self.tombstones.get_tombstone(replica.identity.group_id).rival
-        return None if self.fences.find_covering(replica) else rival
+        await self._copy.discard_replica(group_id, is_redundant, notice.position, winner, origin)
 
     async def _hold_fenced_replica(self, replica: Replica) -> None:
         group_id, is_empty = replica.identity.group_id, not replica.log.last_index
-        if rival := self._find_rival(replica):
+        if rival := self._copy.find_rival(replica):
             record = self._gossip.range_map.get_record(group_id)
             replica.log.announce_rival(rival, record.members if record else ())
             await self._changed.wait_for(lambda: self._recovered_group, RIVAL_ANNOUNCEMENT_PERIOD)
         elif not self.fences.find_covering(replica):  # A later recovery has found its group live.
             self._enter_state(Unassigned())
-            await self._open_replica(await self.load_stored_replica())
+            await self._open_replica(await self._copy.load_replica())
         elif await self.fences.confirm_replacement(replica) and not self._recovered_group:
             self._enter_state(Unassigned())
             if not is_empty:
@@ -455,7 +399,7 @@ class MembershipLifecycle:
                 own_interval = replica.state.interval or KEY_SPACE
                 self._search.recovered_intervals = intervals or [own_interval]
             # If the new owner is lost, the next recovery uses the quarantined copy.
-            await self._discard_replica(group_id, is_redundant=is_empty)
+            await self._copy.discard_replica(group_id, is_redundant=is_empty)
             self._search.prefer_recovered_group()
         else:
             await self._changed.wait_for(lambda: self._recovered_group, RECOVERY_CHECK_PERIOD)
@@ -514,10 +458,7 @@ class MembershipLifecycle:
     async def _store_recovered_group(self, group: RecoveredGroup) -> None:
         if (ring_id := self._context.endpoint.ring_id) is not None:
             self._enter_state(Unassigned())
-            if self._stored_group_id is not None:
-                await self.tombstones.record_removal(self._stored_group_id)
-                if group.keeps_replaced:
-                    await self.quarantine.move_replica(None)
+            await self._copy.prepare_replacement(group.keeps_replaced)
             await self._open_replica(await group.store_replica(self._context, ring_id))
         self._recovered_group = None
 
@@ -532,16 +473,11 @@ class MembershipLifecycle:
 
     async def _open_replica(self, stored: StoredReplica | None) -> None:
         if stored is None:
-            self._stored_group_id = None
+            self._copy.group_id = None
             self._enter_state(Unassigned())
             return
-        group_id = self._stored_group_id = stored.identity.group_id
-        self._elector.withdraw_id(group_id)
-        self._departure.released_group_ids.discard(group_id)
-        await self.tombstones.record_membership(group_id)
-        await self._unknown_slots.record_membership()
-        min_position = self.tombstones.get_tombstone(group_id).min_position
-        stored = dataclasses.replace(stored, min_position=min_position)
+        self._elector.withdraw_id(stored.identity.group_id)
+        stored = await self._copy.record_membership(stored)
         self._context.endpoint.set_ring_id(stored.identity.ring_id)
         membership = Membership(self._context, self._gossip, self._locator, self.fences, stored)
         if self._may_have_missed_recovery:
@@ -550,10 +486,10 @@ class MembershipLifecycle:
             await membership.replica.start()
         except CorruptDataError as error:
             await quarantine_replica(self._context.disk, error)
-            self._stored_group_id = None
+            self._copy.group_id = None
             self._enter_state(Unassigned())
             return
-        if membership.is_fenced or self._find_rival(membership.replica):
+        if membership.is_fenced or self._copy.find_rival(membership.replica):
             self.fences.raise_disputes(membership.replica)
             self._enter_state(Fenced(membership.replica))
             await membership.replica.close()  # Stops the log before it has sent a message.
