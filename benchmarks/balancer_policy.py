@@ -15,7 +15,7 @@ from unittest import mock
 
 from tests.support.balancing.model_workload import ModelWorkload
 from tests.support.balancing.ring_model import RingModel
-from topicring.balancing.balancer import Donate, Merge, Shift, Split
+from topicring.balancing.actions import Donate, Merge, Shift, Split
 from topicring.balancing.ranges import is_oversized
 
 

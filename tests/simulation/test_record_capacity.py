@@ -4,7 +4,7 @@ import asyncio
 
 from tests.support.simulation.limit_steps import get_size, remove_limits
 from tests.support.simulation.script import define_script_test
-from topicring.balancing.balancer import Merge
+from topicring.balancing.actions import Merge
 from topicring.replica.space import IDLE_CHECK_PERIOD
 
 

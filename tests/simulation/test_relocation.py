@@ -4,7 +4,8 @@ import asyncio
 from unittest import mock
 
 from tests.support.simulation.script import define_script_test
-from topicring.balancing.balancer import Balancer, Relocate
+from topicring.balancing.actions import Relocate
+from topicring.balancing.balancer import Balancer
 from topicring.balancing.history import STALL_DURATION
 from topicring.protocol.steps import Finish, Release
 

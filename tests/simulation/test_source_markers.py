@@ -9,8 +9,8 @@ from tests.support.simulation.limit_steps import fill_disks
 from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
 from tests.support.simulation.script import define_script_test, run_script
 from tests.support.simulation.write_steps import Portal
-from topicring.balancing.balancer import build_split_cut
 from topicring.balancing.cuts import find_edge
+from topicring.balancing.proposals import build_split_cut
 from topicring.coordinator.source_deletion import SourceSelector
 from topicring.coordinator.writes import SupersededError
 from topicring.model.errors import NotFoundError, UnavailableError

@@ -8,20 +8,23 @@ import dataclasses
 import math
 import random
 from collections import Counter
-from collections.abc import Container, Iterator, Sequence
-from dataclasses import dataclass
-from typing import Literal
+from collections.abc import Container, Sequence
 
 from msgspec.structs import replace
 
-from topicring.balancing.alignment import (
-    compute_alignment_probability,
-    find_split_boundary,
-    plan_alignment,
+from topicring.balancing.actions import (
+    Action,
+    Align,
+    Claim,
+    Cut,
+    Donate,
+    Merge,
+    ReleaseMembers,
+    Shift,
 )
+from topicring.balancing.alignment import compute_alignment_probability
 from topicring.balancing.capacity import TARGET_USE, CapacityModel, measure_sizes
 from topicring.balancing.counts import compute_range_count
-from topicring.balancing.credentials import has_other_credentials
 from topicring.balancing.history import STALL_TIMEOUT, RingHistory
 from topicring.balancing.members import (
     PREFERENCE_PROBABILITY,
@@ -32,15 +35,20 @@ from topicring.balancing.members import (
     plan_donations,
 )
 from topicring.balancing.partners import PartnerFailures
-from topicring.balancing.placement import REMOVE_AFTER, find_spreading_replacement
-from topicring.balancing.ranges import (
-    BYPASS_RATIO,
-    RangeLimits,
-    RangePlan,
-    is_oversized,
-    is_write_hot,
-    plan_ranges,
+from topicring.balancing.proposals import (
+    DONATION_DELAY,
+    REGROUPING_MERGE_DELAY,
+    REPAIR_DELAY,
+    Proposals,
+    build_split_cut,
+    propose_alignment,
+    propose_merge,
+    propose_release_merge,
+    propose_repair_merge,
+    propose_shift,
+    propose_split,
 )
+from topicring.balancing.ranges import BYPASS_RATIO, RangeLimits, is_write_hot, plan_ranges
 from topicring.balancing.regions import plan_region_moves
 from topicring.balancing.regrouping import RegroupingPlan, plan_regrouping
 from topicring.balancing.view import MAX_USE, MIN_EXCESS_ROWS, RingView, get_current_records
@@ -53,27 +61,10 @@ from topicring.model.ring import (
     PeerInfo,
     RangeRecord,
     can_adopt_keys,
-    get_live_members,
     would_merge_exclude_peers,
 )
 from topicring.protocol.membership_messages import ClaimRequest
 from topicring.replica.writes.pacing import GrowthLimit
-
-# Seconds for which the plan must contain an action.
-SHIFT_DELAY = 1.0
-SPLIT_DELAY = 1.0
-GROWTH_DELAY_PER_RANGE = 0.15
-MAX_GROWTH_DELAY = 3.0
-STABLE_GROWTH_DELAY = 0.4  # Once peers have stopped joining, all leaders derive the same plan.
-MERGE_DELAY = 2.5
-URGENT_MERGE_DELAY = 0.4
-ALIGNMENT_DELAY = 1.5
-REPAIR_DELAY = 1.5
-DONATION_DELAY = 4.0
-WRITE_SPLIT_DELAY = 6.0  # The measured rate needs this long to reflect the previous split.
-REPAIR_MERGE_DELAY = 15.0  # Longer than the restart of a peer.
-REGROUPING_MERGE_DELAY = 4.0
-RELEASE_MERGE_DELAY = 90.0  # Longer than a peer's upgrade. No record shows an announced stop.
 
 PLACEMENT_INTERVAL = 8.0
 PLACEMENT_SAMPLE_SIZE = 50  # The ranges of one check. All of 256 would take 30 ms.
@@ -81,98 +72,12 @@ PLACEMENT_SAMPLE_SIZE = 50  # The ranges of one check. All of 256 would take 30 
 MIN_ALIGNMENT_BACKOFF = 2.0
 MAX_ALIGNMENT_BACKOFF = 300.0
 IDLE_PLANNING_INTERVAL = 4.0  # While the map has no structural change, and no action is pending.
-# Half the width of a cut's window, in which the shortest key prefix becomes the boundary.
-SHIFT_WINDOW = 0.07  # Of the fair size, and at most half of the rows that are handed over.
-SPLIT_WINDOW = 0.12  # Of the share that is handed over.
-ALIGNMENT_STEP_SHARE = 0.7  # The window of a step toward a tile boundary begins at this share.
 # Sizes relative to the fair size.
-URGENT_SPLIT_RATIO = 1.5  # Above this, a range splits without delay.
-URGENT_MERGE_RATIO = 2.0  # No stale map explains this size, so relocations toward it are urgent.
 LIMITED_SIZE_RATIO = 4.0  # Above this, a range slows bulk writes until it has split.
 # A range of this size must split in any case. So spare groups need not queue for the largest one.
 CLAIMED_SIZE_RATIO = 1.6
 # Above this share of its capacity, a range slows bulk writes while peers are being regrouped.
 MAX_REGROUPING_USE = 0.25
-FULL_GROUP_RATIO = 3  # An empty group of this many times the group size splits without delay.
-
-Side = Literal["low", "high"]
-Basis = Literal["rows", "writes"]
-
-
-@dataclass(frozen=True)
-class Cut:
-    """The share of a range to hand over, measured from one of its edges."""
-
-    side: Side
-    min_fraction: float
-    max_fraction: float
-    basis: Basis
-    # If set, the only boundary to take. `fallback` applies if its share is outside the window.
-    boundary: bytes | None = None
-    fallback: "Cut | None" = None
-
-
-@dataclass(frozen=True)
-class Shift:
-    target: RangeRecord
-    cut: Cut
-
-
-@dataclass(frozen=True)
-class Align(Shift):
-    """A shift toward a tile boundary."""
-
-
-@dataclass(frozen=True)
-class Merge:
-    target: RangeRecord
-
-
-@dataclass(frozen=True)
-class Relocate(Merge):
-    """A merge after which the group, with its members and links, claims a part of another range."""
-
-    is_bypass: bool = False  # See `ranges._add_bypasses`.
-
-
-@dataclass(frozen=True)
-class ReleaseMembers(Merge):
-    """A merge of a healthy group, so that its members can repair or regroup other groups."""
-
-
-@dataclass(frozen=True)
-class HostLossMerge(Merge):
-    """A repair that most ranges need without one host's workers, so it outwaits a reboot.
-
-    As another type, it has a timer of its own: those workers return one by one.
-    """
-
-
-@dataclass(frozen=True)
-class Claim:
-    source: RangeRecord
-    piece_count: int
-    basis: Basis
-
-
-@dataclass(frozen=True)
-class Split:
-    cut: Cut
-    member_count: int  # Learners that form the new group.
-
-
-@dataclass(frozen=True)
-class Donate:
-    target: RangeRecord
-    member_count: int  # Learners to move to `target`.
-    region: str | None = None  # Of those learners, if it matters.
-    for_voting: bool = False  # Only learners that are willing to vote.
-    names: frozenset[str] | None = None  # Only these learners, if capacities matter.
-
-
-Action = Shift | Merge | Split | Donate
-# Actions in order of priority, each with the seconds for which it must persist.
-Proposals = Iterator[tuple[Action, float]]
 
 
 def choose_group(
@@ -352,10 +257,10 @@ class Balancer:
         self._history.track_assignments(view, plan, [*moves, *regrouping.moves], now)
         self.is_assigned = plan.piece_counts[index] > 1
 
-        yield from _propose_repair_merge(
+        yield from propose_repair_merge(
             view, index, donations, leaving_count, self.partner_failures
         )
-        yield from _propose_release_merge(view, index, donations)
+        yield from propose_release_merge(view, index, donations)
         for (donor, recipient), movers in regrouping.moves.items():
             if donor == index and self._can_donate_to(record := view.records[recipient], now):
                 yield Donate(record, len(movers), names=frozenset(movers)), DONATION_DELAY
@@ -375,14 +280,14 @@ class Balancer:
         for source, target in plan.merge_targets.items():
             if target == index:
                 # Neighbours of similar size swap roles as they grow, so the delay runs for both.
-                yield _propose_merge(view, plan, source)[0], math.inf
+                yield propose_merge(view, plan, source)[0], math.inf
         if index in plan.merge_targets:
-            yield _propose_merge(view, plan, index)
+            yield propose_merge(view, plan, index)
         elif plan.piece_counts[index] > 1:
             is_growing = self._history.is_peer_count_rising(now)
-            yield from _propose_split(view, index, plan.piece_counts[index], is_growing)
+            yield from propose_split(view, index, plan.piece_counts[index], is_growing)
         elif index in plan.shifts:
-            yield from _propose_shift(view, index, *plan.shifts[index])
+            yield from propose_shift(view, index, *plan.shifts[index])
         elif view.live_counts[index] > quotas.for_load[index]:
             if not (plan.merge_targets or plan.has_splits or limits.spare_count):
                 for donor, recipient, region in plan_region_moves(view, quotas):
@@ -397,7 +302,7 @@ class Balancer:
         if plan.is_empty and not limits.is_loading and now >= sum(self._get_alignment_backoff(own)):
             self._alignment_probability = compute_alignment_probability(view, limits.handoff_budget)
             if self._alignment_probability:
-                yield from _propose_alignment(view, index)
+                yield from propose_alignment(view, index)
 
     def _plan_regrouping(
         self, view: RingView, index: int, stalled_ids: Container[GroupId], now: float
@@ -460,131 +365,3 @@ def _find_movable_names(view: RingView, donor: int, recipient: int) -> frozenset
     if not view.is_constrained:
         return None
     return frozenset(member.peer.name for member in view.list_movable_learners(donor, recipient))
-
-
-def _propose_repair_merge(
-    view: RingView,
-    index: int,
-    donations: Counter[tuple[int, int]],
-    leaving_count: int,
-    failures: PartnerFailures,
-) -> Proposals:
-    """Dissolve a group for which the ring has too few learners."""
-    donated_count = sum(count for (_, recipient), count in donations.items() if recipient == index)
-    records = view.records
-    ranks = {
-        neighbour: (
-            failures.rank_partner(records[neighbour]),
-            not view.can_merge(index, neighbour),
-            view.sizes[neighbour],
-        )
-        for neighbour in view.get_neighbours(index)
-        if view.is_idle(neighbour)
-        and not view.is_leaderless[neighbour]
-        and can_adopt_keys(records[index].members, records[neighbour].members)
-    }
-    if view.voter_slot_counts[index] + donated_count >= VOTER_COUNT or not ranks:
-        return
-    target = records[min(ranks, key=ranks.__getitem__)]
-    if leaving_count:
-        yield Merge(target), MERGE_DELAY
-    elif 2 * view.max_group_count >= view.range_count:
-        yield Merge(target), REPAIR_MERGE_DELAY
-    elif has_other_credentials(view, index):
-        yield HostLossMerge(target), REMOVE_AFTER
-
-
-def _propose_release_merge(
-    view: RingView, index: int, donations: Counter[tuple[int, int]]
-) -> Proposals:
-    """Dissolve another group, if the one that lacks voters cannot merge during an upgrade."""
-    records, recipients = view.records, {recipient for _, recipient in donations}
-    if not any(
-        count < VOTER_COUNT
-        and not (range_index in recipients or view.is_leaderless[range_index])
-        and would_merge_exclude_peers(records[range_index], records)
-        for range_index, count in enumerate(view.live_counts)
-    ):
-        return
-    pairs = [
-        (source, target)
-        for source in range(len(records))
-        for target in view.get_neighbours(source)
-        if all(
-            view.live_counts[side] >= VOTER_COUNT and not view.is_leaderless[side]
-            for side in (source, target)
-        )
-    ]
-    if pairs and pairs[0][0] == index and view.is_idle(pairs[0][1]):
-        yield ReleaseMembers(records[pairs[0][1]]), RELEASE_MERGE_DELAY
-
-
-def _propose_merge(view: RingView, plan: RangePlan, index: int) -> tuple[Merge, float]:
-    target = view.records[plan.merge_targets[index]]
-    is_urgent = any(
-        is_oversized(view, range_index, URGENT_MERGE_RATIO)
-        for range_index in range(len(view.sizes))
-    )
-    delay = URGENT_MERGE_DELAY if is_urgent else MERGE_DELAY
-    if index not in plan.relocating or view.voter_slot_counts[index] < VOTER_COUNT:
-        return Merge(target), delay
-    if any(is_write_hot(view, awaiting) for awaiting in plan.awaited_counts):
-        delay = WRITE_SPLIT_DELAY
-    return Relocate(target, index in plan.bypassing), delay
-
-
-def build_split_cut(piece_count: int, basis: Basis, max_share: float = 1.0) -> Cut:
-    share = min(piece_count // 2 / piece_count, max_share)
-    return Cut("high", share * (1 - SPLIT_WINDOW), share * (1 + SPLIT_WINDOW), basis)
-
-
-def _propose_split(view: RingView, index: int, piece_count: int, is_growing: bool) -> Proposals:
-    record = view.records[index]
-    members = get_live_members(record)
-    learner_count = sum(not member.is_voter for member in members)
-    spare_count = min(learner_count, len(members) - VOTER_COUNT)
-    if spare_count < VOTER_COUNT or not view.can_split(index):
-        return
-    share = piece_count // 2 / piece_count
-    cut = build_split_cut(piece_count, "rows")
-    if not view.has_data and (aligned := find_split_boundary(view, index, share)):
-        boundary, share = aligned
-        cut = Cut("high", 0.0, 1.0, "rows", boundary)
-    member_count = min(spare_count, max(VOTER_COUNT, round(share * len(members))))
-    if is_write_hot(view, index):
-        yield Split(build_split_cut(piece_count, "writes"), member_count), WRITE_SPLIT_DELAY
-        return
-    if view.has_data:
-        # Until the split, new learners copy rows that they will discard.
-        is_urgent = is_oversized(view, index, URGENT_SPLIT_RATIO)
-        delay = 0.0 if is_urgent else SPLIT_DELAY
-    elif len(members) >= FULL_GROUP_RATIO * view.group_size:
-        delay = 0.0
-    else:
-        # Member counts change quickly, and the more groups compete, the more would split in excess.
-        max_delay = MAX_GROWTH_DELAY if is_growing else STABLE_GROWTH_DELAY
-        delay = min(max_delay, GROWTH_DELAY_PER_RANGE * (view.range_count - 1))
-    if find_spreading_replacement(members, record.leader_id):
-        delay = DONATION_DELAY  # Only learners leave, so the voters should be spread first.
-    yield Split(cut, member_count), delay
-
-
-def _propose_shift(view: RingView, index: int, target: int, row_count: float) -> Proposals:
-    if target not in view.get_neighbours(index) or not view.is_idle(target):
-        return
-    tolerance = min(view.tolerances[index], view.tolerances[target])
-    size, margin = view.sizes[index], min(SHIFT_WINDOW * tolerance, row_count / 2)
-    side: Side = "low" if target < index else "high"
-    cut = Cut(side, (row_count - margin) / size, (row_count + margin) / size, "rows")
-    yield Shift(view.records[target], cut), SHIFT_DELAY
-
-
-def _propose_alignment(view: RingView, index: int) -> Proposals:
-    if (shift := plan_alignment(view, index)) is None:
-        return
-    size = max(1.0, view.sizes[index])
-    side: Side = "low" if shift.target < index else "high"
-    step = shift.step_row_count / size
-    fallback = Cut(side, ALIGNMENT_STEP_SHARE * step, step, "rows") if step else None
-    cut = Cut(side, 0.0, min(1.0, shift.max_row_count / size), "rows", shift.boundary, fallback)
-    yield Align(view.records[shift.target], cut), ALIGNMENT_DELAY

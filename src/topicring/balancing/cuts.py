@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from topicring.balancing.balancer import Cut
+from topicring.balancing.actions import Cut
 from topicring.curve.interval import KEY_BYTES, Interval, decode_boundary, find_shortest_boundary
 from topicring.replica.state.range_state import RowStatistics
 

@@ -18,7 +18,8 @@ from tests.support.balancing.model_group import COMMIT_DELAY, ROW_BYTES, ModelGr
 from tests.support.simulation.loop import ProcessKilledError
 from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.scheduler import Scheduler
-from topicring.balancing.balancer import Donate, Merge, Shift, Split, choose_group
+from topicring.balancing.actions import Donate, Merge, Shift, Split
+from topicring.balancing.balancer import choose_group
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.joiner import MAX_AVOIDED_GROUPS

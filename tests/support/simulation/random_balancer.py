@@ -2,7 +2,8 @@
 
 from unittest import mock
 
-from topicring.balancing.balancer import Balancer, Cut, Donate, Merge, Relocate, Shift, Split
+from topicring.balancing.actions import Cut, Donate, Merge, Relocate, Shift, Split
+from topicring.balancing.balancer import Balancer
 from topicring.model.ring import VOTER_COUNT
 
 _ACTION_PROBABILITY = 0.4

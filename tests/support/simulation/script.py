@@ -8,7 +8,8 @@ from unittest import mock
 from tests.support.simulation.network import Partition
 from tests.support.simulation.run import apply_load, run_scenario
 from tests.support.simulation.scenario import build_plain_scenario
-from topicring.balancing.balancer import Balancer, Cut, Merge, Shift, Split
+from topicring.balancing.actions import Cut, Merge, Shift, Split
+from topicring.balancing.balancer import Balancer
 from topicring.coordinator.leases import LeaseVerifier
 from topicring.curve.interval import Interval, increment_key
 from topicring.model.batch import DescriptorBatch

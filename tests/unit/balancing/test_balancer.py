@@ -7,17 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.builders import build_interval, build_map, build_member, build_record
-from topicring.balancing.balancer import (
-    SHIFT_WINDOW,
-    Balancer,
-    Claim,
-    Donate,
-    Merge,
-    Relocate,
-    Shift,
-    Split,
-    choose_group,
-)
+from topicring.balancing.actions import Claim, Donate, Merge, Relocate, Shift, Split
+from topicring.balancing.balancer import Balancer, choose_group
 from topicring.balancing.counts import compute_group_size, compute_range_count
 from topicring.balancing.history import (
     MAX_ELECTION_WAIT,
@@ -25,6 +16,7 @@ from topicring.balancing.history import (
     REPLAY_WAIT,
     RingHistory,
 )
+from topicring.balancing.proposals import SHIFT_WINDOW
 from topicring.balancing.ranges import TRIGGER_RATIO, RangeLimits, plan_ranges
 from topicring.balancing.view import RingView
 from topicring.model.manifest import Manifest

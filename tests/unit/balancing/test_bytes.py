@@ -6,7 +6,8 @@ import pytest
 from tests.support.batches import assemble_batch
 from tests.support.builders import build_map, build_record
 from tests.support.replica import MANIFEST, generate_rows
-from topicring.balancing.balancer import Balancer, Cut, Shift
+from topicring.balancing.actions import Cut, Shift
+from topicring.balancing.balancer import Balancer
 from topicring.balancing.cuts import find_edge
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.index.table import DescriptorTable

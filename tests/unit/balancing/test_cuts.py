@@ -1,7 +1,7 @@
 import pytest
 
 from tests.support.replica import MANIFEST, generate_rows, list_keys
-from topicring.balancing.balancer import Cut
+from topicring.balancing.actions import Cut
 from topicring.balancing.cuts import find_edge
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START, Interval, increment_key
 from topicring.index.table import DescriptorTable

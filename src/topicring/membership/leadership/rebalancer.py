@@ -5,16 +5,8 @@ import logging
 from collections.abc import Iterator
 from functools import partial
 
-from topicring.balancing.balancer import (
-    Action,
-    Balancer,
-    Cut,
-    Donate,
-    Merge,
-    Relocate,
-    Shift,
-    Split,
-)
+from topicring.balancing.actions import Action, Cut, Donate, Merge, Relocate, Shift, Split
+from topicring.balancing.balancer import Balancer
 from topicring.balancing.cuts import find_edge
 from topicring.balancing.history import SPARE_TIMEOUT
 from topicring.balancing.placement import (
@@ -49,14 +41,7 @@ from topicring.protocol.membership_messages import (
     RemovalNotice,
 )
 from topicring.protocol.state_size import StateSize
-from topicring.protocol.steps import (
-    Begin,
-    Handoff,
-    Incoming,
-    Outgoing,
-    Participant,
-    SourcePhase,
-)
+from topicring.protocol.steps import Begin, Handoff, Incoming, Outgoing, Participant, SourcePhase
 from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.capacity import check_group_capacity
 from topicring.replica.handoff.driver import HandoffDriver
