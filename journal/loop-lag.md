@@ -17,5 +17,10 @@ decided from the code; no single sampler was built or measured.
 - A timer that is armed on request would feed the health checks' samples into the shedding averages. Each change of term would then move the
   shed level of every member of a busy host, and [those constants](admission-control.md) were tuned on samples that requests trigger.
 - `detect_stall` is a safety rule about the Raft timer itself. Another timer that has fired says nothing about whether that one is overdue.
+- `StallClock` is a safety rule too. After a pause, it bounds the age of a write that waited in a socket, so that one past its deadline is refused. It needs
+  ticks from before the pause, and the first request to an idle peer has armed no timer yet. So it cannot read `OverloadMonitor`'s timer.
+- Nor can `OverloadMonitor` read `StallClock`'s. At 4 ticks a second, its 0.55 s until shedding would be two samples, and the simulator, which has no HTTP
+  server, has no such clock.
 
-`StallClock` is the best remaining candidate: it could read `OverloadMonitor`'s timer if it did not also have to work for the first request to an idle peer.
+So two timers sample lag (`OverloadMonitor` and `runtime/lag.py`), and two detect pauses (`detect_stall` and `StallClock`). The review's estimate of 250 deleted
+lines took all five for measurements of one quantity.
