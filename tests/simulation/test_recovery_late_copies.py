@@ -113,9 +113,9 @@ def test_recovery_continues_if_a_new_peer_joins_while_it_waits(harness):
 def delay_quarantine_reads(monkeypatch, delay):
     load_quarantined = SimulatedDisk.load_quarantined
 
-    async def load_after_delay(disk, name):
+    async def load_after_delay(disk, *arguments):
         await asyncio.sleep(delay)
-        return await load_quarantined(disk, name)
+        return await load_quarantined(disk, *arguments)
 
     monkeypatch.setattr(SimulatedDisk, "load_quarantined", load_after_delay)
 
@@ -206,7 +206,7 @@ def test_recovery_is_refused_while_the_only_copy_is_on_a_hung_disk(harness, monk
 
 
 def test_recovery_names_the_peer_and_directory_of_an_unreadable_copy(harness, monkeypatch):
-    async def fail_read(disk, name):
+    async def fail_read(*_):
         raise DiskFailedError("Input/output error")
 
     @harness.run_test

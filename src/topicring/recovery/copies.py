@@ -27,12 +27,12 @@ from topicring.recovery.messages import (
     RequestSearch,
     StateSummary,
 )
+from topicring.recovery.replay import LogReplay
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.replica.state.history import RequestHistory
-from topicring.replica.state.machine import apply_command
 from topicring.replica.state.range_state import RangeState
-from topicring.replica.state.snapshot import RangeCapture, StreamDecoder, open_state
+from topicring.replica.state.snapshot import RangeCapture, StreamDecoder, count_record_files
 from topicring.storage.disk import Identity, StoredReplica
 from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.storage.files import Content, MemoryFileStore
@@ -147,11 +147,12 @@ class CopyReader:
         def build_state() -> tuple[RangeState, dict[bytes, int]]:
             # A survey writes nothing, because the disk may be full or failing.
             content = source if isinstance(source, Content) else source.persist(MemoryFileStore())
-            state, sample = open_state(manifest, content, None), None
+            replay, sample = LogReplay(manifest, content), None
             for index, command in commands:
                 if sample is None and index > acknowledged_index:
-                    sample = _sample_requests(state)
-                apply_command(state, command, index)
+                    sample = _sample_requests(replay.state)
+                replay.apply_command(command, index)
+            state = replay.finish()
             return state, _sample_requests(state) if sample is None else sample
 
         return await self._context.runtime.run_in_worker(build_state)
@@ -235,7 +236,7 @@ def summarize_state(state: RangeState) -> StateSummary:
 async def load_quarantined_copy(context: ReplicaContext, name: str) -> StoredReplica:
     """A read error fails the survey of another peer, so its message names this one."""
     try:
-        return await context.disk.load_quarantined(name)
+        return await context.disk.load_quarantined(name, count_record_files)
     except DiskFailedError as error:
         raise DiskFailedError(
             f"peer {context.endpoint.local.name} cannot read {name} in its data directory "

@@ -12,6 +12,7 @@ from topicring.storage.disk import (
     Converter,
     DiskSpace,
     Identity,
+    OptionalFileCounter,
     Snapshot,
     StoredEntries,
     StoredReplica,
@@ -158,8 +159,10 @@ class DataDirectory:
     async def list_quarantined(self) -> list[str]:
         return await self._submit("list_quarantined", Lane.FOREGROUND, self._store.list_quarantined)
 
-    async def load_quarantined(self, name: str) -> StoredReplica:
-        operation = partial(self._store.load_quarantined, name)
+    async def load_quarantined(
+        self, name: str, count_optional_files: OptionalFileCounter = lambda _: 0
+    ) -> StoredReplica:
+        operation = partial(self._store.load_quarantined, name, count_optional_files)
         return await self._submit("load_quarantined", Lane.BACKGROUND, operation)
 
     async def delete_quarantined(self, name: str) -> None:

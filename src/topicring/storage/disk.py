@@ -16,6 +16,8 @@ T = TypeVar("T")
 
 # Turns the chunks of a snapshot of formats 1 to 3 into this format's content. It may block.
 Converter = Callable[[Iterable[bytes], FileStore], Content]
+# Returns, from a snapshot's chunks, how many of its first files a reader can do without.
+OptionalFileCounter = Callable[[Iterable[bytes]], int]
 
 
 class Identity(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -173,8 +175,13 @@ class Disk(Protocol):
     async def list_quarantined(self) -> list[str]:
         """Return the names of the quarantined copies, oldest first."""
 
-    async def load_quarantined(self, name: str) -> StoredReplica:
-        """Like `load`, but it verifies every byte, changes nothing, and closes no replica."""
+    async def load_quarantined(
+        self, name: str, count_optional_files: OptionalFileCounter = ...
+    ) -> StoredReplica:
+        """Like `load`, but it verifies every byte, changes nothing, and closes no replica.
+
+        An optional file is not verified. If it is missing or short, each read of it fails.
+        """
 
     async def delete_quarantined(self, name: str) -> None: ...
 

@@ -12,7 +12,13 @@ from collections.abc import Callable, Iterator, Sequence
 
 from topicring.protocol.raft_state import Entry, HardState
 from topicring.runtime.files import TEMPORARY_SUFFIX, is_out_of_space
-from topicring.storage.disk import Converter, Snapshot, StoredEntries, StoredReplica
+from topicring.storage.disk import (
+    Converter,
+    OptionalFileCounter,
+    Snapshot,
+    StoredEntries,
+    StoredReplica,
+)
 from topicring.storage.errors import CorruptDataError, DiskFailedError, DiskFullError
 from topicring.storage.file_store import DiskFile, DiskFileStore, read_verified_blocks
 from topicring.storage.file_system import (
@@ -24,7 +30,7 @@ from topicring.storage.file_system import (
     translate_errors,
     use_temporary_path,
 )
-from topicring.storage.files import FileRef, StoredFile
+from topicring.storage.files import FileRef, MemoryFile, StoredFile
 from topicring.storage.legacy.copies import is_legacy_copy, read_legacy_copy
 from topicring.storage.log_file import LogFile, LogHeader
 from topicring.storage.log_history import LogHistory, read_entries
@@ -86,10 +92,12 @@ class ReplicaStore:
         if (directory := self._delete_obsolete_replicas()) is None:
             return None
         self._file_system.sync_directory(directory)
-        stored, log, files = self._read_copy(directory, is_writable=True)
+        log, entries = LogFile.open(self._file_system, f"{directory}/{LOG_NAME}", is_writable=True)
+        refs = log.header.files
+        files = {ref.name: self._file_store.open_file(directory, ref) for ref in refs}
         self._set_replica(directory, log, files, ())
         self._delete_unnamed_files()
-        return stored
+        return self._build_stored_replica(log, entries, [files[ref.name] for ref in refs])
 
     def create(self, stored: StoredReplica) -> None:
         self.close()
@@ -235,22 +243,28 @@ class ReplicaStore:
     def list_quarantined(self) -> list[str]:
         return [path.rpartition("/")[2] for path in self._list_directories(_QUARANTINE_PREFIX)]
 
-    def load_quarantined(self, name: str) -> StoredReplica:
+    def load_quarantined(
+        self, name: str, count_optional_files: OptionalFileCounter = lambda _: 0
+    ) -> StoredReplica:
         """Verify every byte: nothing repairs such a copy, so a recovery must not rely on it."""
         directory = f"{self._data_directory}/{name}"
         if is_legacy_copy(self._file_system, directory):
             stored = read_legacy_copy(self._file_system, directory)
             deque(stored.snapshot.chunks, 0)
             return stored
-        stored, _, files = self._read_copy(directory, is_writable=False)
-        for file in files.values():
+        log, entries = LogFile.open(self._file_system, f"{directory}/{LOG_NAME}", is_writable=False)
+        refs = log.header.files
+        optional_count = count_optional_files(_StoredChunks(log, self._data_directory))
+        files = {ref: self._open_optional_file(directory, ref) for ref in refs[:optional_count]}
+        for ref in dict.fromkeys(refs[optional_count:]):
+            files[ref] = self._file_store.open_file(directory, ref)
             try:
-                deque(read_verified_blocks(file), 0)
+                deque(read_verified_blocks(files[ref]), 0)
             except CorruptDataError as error:
                 if isinstance(error.__cause__, OSError):  # The copy may be intact.
                     raise error.__cause__ from None
                 raise
-        return stored
+        return self._build_stored_replica(log, entries, [files[ref] for ref in refs])
 
     def delete_quarantined(self, name: str) -> None:
         self._delete_copy(f"{self._data_directory}/{name}")
@@ -270,16 +284,20 @@ class ReplicaStore:
         stored = dataclasses.replace(stored, snapshot=Snapshot(stored.snapshot.point, *content))
         self._write_copy(_REPLICA_PREFIX, stored, before_commit)
 
-    def _read_copy(
-        self, directory: str, *, is_writable: bool
-    ) -> tuple[StoredReplica, LogFile, dict[str, DiskFile]]:
-        path = f"{directory}/{LOG_NAME}"
-        log, entries = LogFile.open(self._file_system, path, is_writable=is_writable)
-        header = log.header
-        files = {ref.name: self._file_store.open_file(directory, ref) for ref in header.files}
+    def _open_optional_file(self, directory: str, ref: FileRef) -> StoredFile:
+        try:
+            return self._file_store.open_file(directory, ref)
+        except CorruptDataError:
+            empty_file = MemoryFile()
+            empty_file.ref = ref
+            return empty_file
+
+    def _build_stored_replica(
+        self, log: LogFile, entries: Sequence[Entry], files: Sequence[StoredFile]
+    ) -> StoredReplica:
         chunks = _StoredChunks(log, self._data_directory)
-        snapshot = Snapshot(header.point, chunks, tuple(files[ref.name] for ref in header.files))
-        return StoredReplica(header.identity, log.hard_state, snapshot, entries), log, files
+        snapshot = Snapshot(log.header.point, chunks, tuple(files))
+        return StoredReplica(log.header.identity, log.hard_state, snapshot, entries)
 
     def _write_copy(
         self, prefix: str, stored: StoredReplica, before_commit: Callable[[], None] = lambda: None

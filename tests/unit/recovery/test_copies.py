@@ -21,7 +21,7 @@ def build_stored_copy(identity=IDENTITY, snapshot_index=5, entries=()):
 def create_reader(copies, **changes):
     context = mock.Mock(disk=mock.AsyncMock(), runtime=mock.AsyncMock(), **{"endpoint.ring_id": 1})
     context.disk.list_quarantined.return_value = range(len(copies))
-    context.disk.load_quarantined.side_effect = copies.__getitem__
+    context.disk.load_quarantined.side_effect = lambda index, _: copies[index]
     membership = mock.Mock(replica=None, fenced_replica=None, is_copy_inaccessible=False)
     membership.configure_mock(**changes)
     return CopyReader(context, membership)

@@ -36,6 +36,7 @@ from topicring.protocol.request_records import (
 from topicring.replica.state import record_run
 from topicring.replica.state.history_capture import CapturedRun, HistoryCapture, decode_runs
 from topicring.replica.state.record_run import BlockLocation, KeyRecords, RecordBlock, RecordRun
+from topicring.storage.errors import CorruptDataError
 from topicring.storage.files import Content, StoredFile
 
 NOT_APPLIED = 255  # In place of a RowOutcome.
@@ -73,18 +74,28 @@ class RequestHistory:
         self._usage: dict[bytes, tuple[int, int]] = {}  # Each scope's request and row count.
 
     @classmethod
-    def open(cls, content: Content) -> "RequestHistory":
-        """Rebuild the records from a result of `HistoryCapture.persist`, in a worker thread."""
+    def open(cls, content: Content, lost_requests: set[bytes] | None = None) -> "RequestHistory":
+        """Rebuild the records from a result of `HistoryCapture.persist`, in a worker thread.
+
+        With `lost_requests`, a damaged block adds its fingerprints to that set instead of raising,
+        and the result refers to no file. The caller must then restore the invariant.
+        """
         history = cls()
         for block, oldest_key, is_sealed in decode_runs(content):
-            parts, run = block.read_content(), RecordRun()
+            try:
+                parts, run = block.read_content(), RecordRun()
+            except CorruptDataError:
+                if lost_requests is None:
+                    raise
+                lost_requests.update(block.list_fingerprints())
+                continue
             for request_key, span in zip(parts.request_keys, pairwise([0, *parts.stops])):  # noqa: B905
                 if request_key >= oldest_key:
                     if not run.request_keys:
                         history._runs.append(run)
                     history._add_part(run, request_key, parts.rows.slice(*span))
             if is_sealed:
-                run.seal(block)
+                run.seal(block if lost_requests is None else None)
                 history._newest_sealed_key = history._newest_key
         return history
 

@@ -13,7 +13,7 @@ from xxhash import xxh3_64_intdigest
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.model.keys import KEY_STRING
 from topicring.protocol.request_records import RECORD_ROW_BYTES, RECORD_VERSION
-from topicring.replica.state.record_run import BlockLocation, RecordBlock
+from topicring.replica.state.record_run import BlockLocation, RecordBlock, compute_fingerprint
 from topicring.storage.files import Content, FileStore, write_file
 
 # Two captures share blocks, and must not both write one.
@@ -29,7 +29,7 @@ class CapturedRun(NamedTuple):
 class _StoredRun(msgspec.Struct, array_like=True):
     oldest_key: bytes
     # The block of the open run, or the index of a file and the other fields of a `BlockLocation`.
-    source: bytes | tuple[int, int, int, int]
+    source: bytes | tuple[int, int, int, int, bytes]
 
 
 class HistoryCapture:
@@ -97,7 +97,10 @@ def _write_blocks(blocks: list[RecordBlock], store: FileStore) -> None:
     if unwritten:
         file, offset = write_file(store, unwritten.values()), 0
         for block, data in unwritten.items():
-            block.source = BlockLocation(file, offset, len(data), xxh3_64_intdigest(data))
+            request_keys = filter(None, block.read_content().request_keys)
+            fingerprints = b"".join(map(compute_fingerprint, request_keys))
+            checksum = xxh3_64_intdigest(data)
+            block.source = BlockLocation(file, offset, len(data), checksum, fingerprints)
             offset += len(data)
 
 

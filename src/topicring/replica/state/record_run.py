@@ -14,11 +14,11 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 from topicring.curve.interval import KEY_BYTES
 from topicring.index.key_index import ENTRY_BYTES, KeyHashes, KeyIndex, hash_keys
-from topicring.model.request_id import REQUEST_ID_BYTES, get_issue_time_ms
+from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES, get_issue_time_ms
 from topicring.protocol.request_records import (
     DIGEST_BYTES,
     SCOPE_OFFSET,
@@ -33,7 +33,8 @@ MAX_ROW_COUNT = 32_768
 
 # The memory of a sealed run.
 ROW_MEMORY_BYTES = ENTRY_BYTES + 1 + DIGEST_BYTES + 2
-PART_MEMORY_BYTES = 112
+FINGERPRINT_BYTES = 8
+PART_MEMORY_BYTES = 112 + FINGERPRINT_BYTES
 ROW_BLOCK_BYTES = KEY_BYTES + 1 + DIGEST_BYTES
 PART_BLOCK_BYTES = 32
 
@@ -71,6 +72,8 @@ class BlockLocation(NamedTuple):
     offset: int
     byte_count: int
     checksum: int
+    # Of its requests, concatenated. The checkpoint has them, so they survive damage to the file.
+    fingerprints: bytes
 
 
 class RecordBlock:
@@ -89,6 +92,12 @@ class RecordBlock:
                     f"the deduplication records at offset {source.offset} fail their checksum"
                 )
         return msgspec.msgpack.decode(data, type=BlockContent)  # type: ignore[arg-type]
+
+    def list_fingerprints(self) -> list[bytes]:
+        """Return those of a block in a file, without reading it."""
+        data = self.source.fingerprints if isinstance(self.source, BlockLocation) else b""
+        starts = range(0, len(data), FINGERPRINT_BYTES)
+        return [data[start : start + FINGERPRINT_BYTES] for start in starts]
 
 
 class RecordRun:
@@ -189,6 +198,12 @@ class RecordRun:
     def _update_index(self) -> None:
         if len(self._index) < len(self._outcomes):
             self._index.append_keys(hash_keys(bytes(self._keys[len(self._index) * KEY_BYTES :])))
+
+
+def compute_fingerprint(request_key: bytes) -> bytes:
+    """Return the issue time, and a short hash of the id and the kind of write."""
+    digest = xxh3_64_digest(request_key[:SCOPE_OFFSET])
+    return (request_key[:ISSUE_TIME_BYTES] + digest)[:FINGERPRINT_BYTES]
 
 
 def hash_scope(scope: bytes) -> int:

@@ -86,10 +86,23 @@ def read_ownership(manifest: Manifest, chunks: Iterable[bytes]) -> RangeState:
     return _read_header(manifest, iter(chunks))[0]
 
 
-def open_state(manifest: Manifest, content: Content, store: FileStore | None) -> RangeState:
+def count_record_files(chunks: Iterable[bytes]) -> int:
+    """Return how many of a checkpoint's first files hold deduplication records."""
+    first = next(iter(chunks), None)
+    counts = msgspec.msgpack.decode(first, type=_Header).history_counts if first else None
+    return counts[1] if counts else 0
+
+
+def open_state(
+    manifest: Manifest,
+    content: Content,
+    store: FileStore | None,
+    lost_requests: set[bytes] | None = None,
+) -> RangeState:
     """Return the state of a checkpoint or a stream. It blocks, and raises `CorruptDataError`.
 
     The payloads of a stream go to `store` as they are read, or else stay in memory.
+    `RequestHistory.open` describes `lost_requests`.
     """
     chunks = iter(content.chunks)
     state, header = _read_header(manifest, chunks)
@@ -102,7 +115,8 @@ def open_state(manifest: Manifest, content: Content, store: FileStore | None) ->
     else:
         chunk_count, file_count = header.history_counts
         history_chunks = list(itertools.islice(chunks, chunk_count))
-        state.history = RequestHistory.open(Content(history_chunks, content.files[:file_count]))
+        history_content = Content(history_chunks, content.files[:file_count])
+        state.history = RequestHistory.open(history_content, lost_requests)
         _restore_floors(state, header)
         state.table = DescriptorTable.open(manifest, Content(chunks, content.files[file_count:]))
     return state
