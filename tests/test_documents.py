@@ -1,4 +1,4 @@
-"""The links of all Markdown files, and the indexes of the journal."""
+"""The links of all Markdown files, the manual's commands, and the indexes of the journal."""
 
 import functools
 import os
@@ -6,7 +6,10 @@ import re
 from pathlib import Path
 from urllib.parse import unquote
 
+import click
 import pytest
+
+from topicring.cli.main import main
 
 ROOT = Path(__file__).parents[1]
 _CODE_BLOCK = re.compile(r"^ *```.*?^ *```", re.MULTILINE | re.DOTALL)
@@ -72,3 +75,41 @@ def test_architecture_names_existing_modules():
     names = re.findall(r"`([\w/]+\.py)`", read_prose(ROOT / "docs" / "architecture.md"))
     assert names
     assert [name for name in names if not (ROOT / "src" / "topicring" / name).exists()] == []
+
+
+def list_command_lines(text):
+    """Return the arguments of each `topicring` command in a shell block or a code span."""
+    shell_blocks = re.findall(r"^```(?:sh|console)\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
+    spans = re.findall(r"`([^`\n]*)`", _CODE_BLOCK.sub("", text))
+    code = "\n".join(shell_blocks + spans).replace("\\\n", " ")
+    pattern = r"(?:^|\$ |\$\(|  +|=\S+ )topicring ([a-z][^\n#)`]*)"
+    return [line.split() for line in re.findall(pattern, code, re.MULTILINE)]
+
+
+def find_unknown_arguments(arguments):
+    command, context = main, click.Context(main)
+    for argument in arguments:
+        if isinstance(command, click.Group):
+            if (command := command.get_command(context, argument)) is None:
+                yield argument
+                return
+        elif re.match(r"--?[a-z]", argument) and not any(
+            argument in parameter.opts for parameter in command.params
+        ):
+            yield argument
+
+
+def test_unknown_command_and_unknown_option_are_found():
+    text = "```sh\ntopicring cluster up --peers 3 \\\n  --pears 3\n```\nRun `topicring search`."
+    unknown = [name for line in list_command_lines(text) for name in find_unknown_arguments(line)]
+    assert unknown == ["--pears", "search"]
+
+
+def test_manual_names_only_existing_commands_and_options():
+    unknown_arguments = [
+        f"{path.name}: {argument} in topicring {' '.join(arguments)}"
+        for path in [ROOT / "README.md", *(ROOT / "docs").glob("*.md")]
+        for arguments in list_command_lines(path.read_text(encoding="utf-8"))
+        for argument in find_unknown_arguments(arguments)
+    ]
+    assert not unknown_arguments, "\n".join(unknown_arguments)
