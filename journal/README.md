@@ -143,6 +143,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Fault runs of release 0.3.0 on separate machines](fault-runs-0.3.md)
 - [Files, exports and filters under an independent test](files-and-filters-under-test.md)
 - [Formal models](formal-models.md)
+- [The manual: what moved where, and what running it found](manual.md)
 - [Checking client histories](history-checker.md)
 - [How the production code runs in a simulator](injected-environment.md)
 - [Mutations of the safety code](mutations.md)
