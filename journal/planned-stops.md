@@ -7,7 +7,9 @@
 | Option | Verdict |
 |---|---|
 | SIGTERM waits | No. Stopping a whole ring would always take the timeout, and a supervisor cannot tell a planned stop from an urgent one. |
-| `--safe-to-stop` takes a grant | Built: existing scripts become safe unchanged. The old recipe's second check takes a turn that it does not use, which delays others by up to 45 s. |
+| `--safe-to-stop` takes a grant over HTTP | Built, then removed. Existing scripts became safe unchanged, but anyone who reached a peer could hold its group's turns. |
+| That endpoint only for loopback, or with a token | No. Behind a proxy every client is on loopback, and an operator has no token: a publisher's is no right to delay other sites. |
+| `--safe-to-stop --data-dir` takes a grant over the control socket | Built. Without the option the check is that of 0.5.0, and the old recipe's `systemctl restart` takes the turn. |
 | `topicring stop`, also as the unit's `ExecStop` | Built: an unattended reboot waits too, for at most 2 minutes. |
 
 ## The rule

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from tests.support.faults.exchange import run_command, wait_until
 
 
@@ -40,7 +42,17 @@ async def test_safe_to_stop_passes_for_two_of_five_voters(start_exchange):
     exchange = await start_exchange(5)
     await exchange.wait_until_healthy()
     names = list(exchange.running_names)
-    checks = (run_command("status", "--safe-to-stop", "--url", exchange.get_url(n)) for n in names)
+
+    def check_stop(name, *options):
+        return run_command("status", "--safe-to-stop", "--url", exchange.get_url(name), *options)
+
+    # Neither a caller without the control socket nor a mismatch of peers takes a turn.
+    for output in await asyncio.gather(*map(check_stop, names)):
+        assert "unless others stop too" in output
+    with pytest.raises(RuntimeError, match=f"--url is of {names[0]}"):
+        await check_stop(names[0], "--data-dir", exchange.get_data_directory(names[1]))
+
+    checks = (check_stop(name, "--data-dir", exchange.get_data_directory(name)) for name in names)
     results = await asyncio.gather(*checks, return_exceptions=True)
     safe_names = [
         name for name, result in zip(names, results, strict=True) if isinstance(result, str)

@@ -18,7 +18,6 @@ from topicring.coordinator.search import QueryAnswer
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, KEY_SPACE_END, Interval
 from topicring.gossip.range_map import RangeMap
 from topicring.health.survey import Survey
-from topicring.model.api import StopDecision
 from topicring.model.batch import DescriptorBatch, build_batch, compute_payload_digests
 from topicring.model.descriptor import MAX_METADATA_BYTES, VERSION_5_METADATA_BYTES
 from topicring.model.errors import UnavailableError
@@ -242,9 +241,6 @@ class FakePeer:
         self.gossip = SimpleNamespace(
             range_map=range_map, has_shared_sets=True, roster=roster, is_gateway=False
         )
-
-    async def request_stop(self):
-        return StopDecision(None)
 
     async def survey_ring(self):
         return Survey(self.runtime.get_wall_time(), self.silent_ids)

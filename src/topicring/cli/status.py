@@ -1,9 +1,8 @@
 """`topicring status`."""
 
 from collections import Counter
-from collections.abc import Callable
 from datetime import UTC, datetime
-from typing import TypeVar
+from pathlib import Path
 
 import click
 import msgspec
@@ -25,8 +24,7 @@ from topicring.model.api import (
 )
 from topicring.model.errors import ErrorReason, TopicringError
 from topicring.model.ring import COPY_COUNT
-
-T = TypeVar("T")
+from topicring.model.worker_names import get_credential_name
 
 _NO_PEERS = PeerList([], [])
 _MAX_PRINTED_REFUSALS = 10
@@ -52,35 +50,50 @@ class RingSummary(msgspec.Struct, frozen=True):
 @click.option(
     "--safe-to-stop",
     is_flag=True,
-    help=f"Exit with 0 only if it is the peer's turn to stop, within {STOP_WINDOW:g} seconds.",
+    help="Exit with 0 only if the peer's range stays writable without it.",
+)
+@click.option(
+    "--data-dir",
+    "data_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="The peer's data directory. With it, --safe-to-stop also takes the peer's turn to stop, "
+    f"for {STOP_WINDOW:g} seconds. Run it on the peer's host, as the peer's user.",
 )
 @add_client_options
-def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: bool) -> None:
+def show_status(
+    client: Client,
+    as_json: bool,
+    show_ranges: bool,
+    safe_to_stop: bool,
+    data_directory: Path | None,
+) -> None:
     """Show a peer's state, and the balance and health of its ring.
 
     \b
     Examples:
       topicring status --ranges
-      topicring status --safe-to-stop && systemctl restart topicring
+      topicring status --safe-to-stop --data-dir /var/lib/topicring && reboot
     """
     if safe_to_stop and len(client.urls) != 1:
         raise click.UsageError("--safe-to-stop needs exactly one --url: that of the peer to stop")
-    peer_list = _NO_PEERS
-    if as_json or not safe_to_stop:
-        peer_list = _call_unless_unknown(client.get_peers, _NO_PEERS)
+    if data_directory and not safe_to_stop:
+        raise click.UsageError("--data-dir needs --safe-to-stop")
+    peer_list = _fetch_peer_list(client) if as_json or not safe_to_stop else _NO_PEERS
     peer, ring = client.get_status(), mark_silent_ranges(client.get_ring(), peer_list)
     is_member = peer.group_id is not None
     summary = summarize_ring(ring, is_member)
     decision = StopDecision(find_unsafe_reason(peer, ring), reserved=False)
-    if safe_to_stop and decision.reason is None:
-        decision = _call_unless_unknown(client.request_stop, decision)
+    if data_directory and decision.reason is None:
+        from topicring.cli.stop import reserve_stop  # The rest needs no server code.
+
+        decision = reserve_stop(data_directory, get_credential_name(peer.name))
     unsafe_reason = decision.reason
     if as_json:
         stop_check = {"safe_to_stop": unsafe_reason is None, "unsafe_reason": unsafe_reason}
         lost_names = {"down_peers": _list_names(peer_list, "down")}
         print_json({"peer": peer, "summary": summary, "ring": ring, **stop_check, **lost_names})
     elif safe_to_stop:
-        print_line(f"{peer.name} {_describe_decision(decision)}")
+        print_line(f"{peer.name} {_describe_decision(decision, data_directory)}")
     else:
         _print_summary(peer, ring, summary, peer_list)
         _print_workers(peer)
@@ -97,22 +110,23 @@ def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: 
         raise click.exceptions.Exit(1)
 
 
-def _describe_decision(decision: StopDecision) -> str:
+def _describe_decision(decision: StopDecision, data_directory: Path | None) -> str:
     if decision.reason:
         return f"is NOT safe to stop: {decision.reason}"
     if decision.reserved:
         return f"is safe to stop within {STOP_WINDOW:g} seconds"
-    return "is safe to stop, unless others stop too: peers of release 0.5.0 take no turns"
+    if data_directory:
+        return "is safe to stop, unless others stop too: peers of release 0.5.0 take no turns"
+    return "is safe to stop, unless others stop too: --data-dir or `topicring stop` takes a turn"
 
 
-def _call_unless_unknown(call: Callable[[], T], default: T) -> T:
-    """Return `default` for a peer of release 0.5.0, which lacks the operation."""
+def _fetch_peer_list(client: Client) -> PeerList:
     try:
-        return call()
+        return client.get_peers()
     except TopicringError as error:
         if error.reason != ErrorReason.UNKNOWN_PATH:
             raise
-        return default
+        return _NO_PEERS  # A peer of release 0.5.0 lacks the operation.
 
 
 def _list_names(peer_list: PeerList, state: PeerState) -> list[str]:

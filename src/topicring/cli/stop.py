@@ -1,4 +1,4 @@
-"""The `stop` command."""
+"""Planned stops. A grant delays other peers' stops, so only the control socket gives one."""
 
 import os
 import time
@@ -11,7 +11,7 @@ import psutil
 
 from topicring.cli.operator_options import DIRECTORY, SECONDS
 from topicring.model.api import StopDecision
-from topicring.model.errors import TopicringError
+from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.server.control import send_command
 from topicring.server.pid_file import wait_for_exit
 
@@ -52,3 +52,12 @@ def stop_peer(data_directory: Path, timeout: float) -> None:
         if (pid := reply["pid"]) and wait_for_exit([psutil.Process(pid)], _EXIT_TIMEOUT):
             raise TopicringError(f"the peer is stopping, but its process {pid} has not exited")
     click.echo(f"The peer on {data_directory} has stopped.")
+
+
+def reserve_stop(data_directory: Path, credential_name: str) -> StopDecision:
+    """Take the turn of the peer on `data_directory`, which must have `credential_name`."""
+    try:
+        reply = send_command(data_directory, "reserve-stop", _COMMAND_TIMEOUT, name=credential_name)
+    except InvalidRequestError:  # A peer of release 0.5.0 lacks the command.
+        return StopDecision(None, reserved=False)
+    return msgspec.convert(reply, StopDecision)

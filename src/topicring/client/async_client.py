@@ -101,7 +101,6 @@ class AsyncClient(BaseClient):
     get_peers = _wrap_procedure(Client.get_peers)
     get_exchange = _wrap_procedure(Client.get_exchange)
     get_status = _wrap_procedure(Client.get_status)
-    request_stop = _wrap_procedure(Client.request_stop)
 
     async def __aenter__(self) -> Self:
         return self

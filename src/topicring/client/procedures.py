@@ -173,11 +173,6 @@ def get_status(session: Session, memory: bool, timeout: float | None) -> Procedu
     return get_resource(session, target, api.Status, timeout)
 
 
-def request_stop(session: Session, timeout: float | None) -> Procedure[api.StopDecision]:
-    call = RequestAttempts(session, timeout, is_bulk=True)  # It takes as long as a write.
-    return call.send_request("POST", "/v1/stop-grant", b"", api.StopDecision)
-
-
 def get_resource(
     session: Session, target: str, response_type: type[T], timeout: float | None
 ) -> Procedure[T]:

@@ -374,11 +374,6 @@ class Client(BaseClient):
         """Return the answering peer's state; with `memory`, also its `pss_bytes`."""
         return procedures.get_status(self._session, memory, timeout)
 
-    @_wrap_procedure
-    def request_stop(self, *, timeout: float | None = None) -> Procedure[api.StopDecision]:
-        """Take the answering peer's turn to stop, if its group can do without it."""
-        return procedures.request_stop(self._session, timeout)
-
     def _create_transport(self, ssl_context: SSLContext | None) -> None:
         self._transport = SyncTransport(ssl_context)
 

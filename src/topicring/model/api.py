@@ -489,7 +489,7 @@ class Status(WorkerStatus, frozen=True):
 class StopDecision(Struct, frozen=True):
     """With a null `reason`, the peer may stop within 30 seconds, with all its workers.
 
-    `reserved` is false while its group has a peer of release 0.5.0, so that others may stop too.
+    Without `reserved`, others may stop too, as in a group with a peer of release 0.5.0.
     `final` means that waiting does not help.
     """
 

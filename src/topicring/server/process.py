@@ -17,8 +17,9 @@ import psutil
 import uvloop
 
 from topicring.membership.lifecycle import DISK_RETRY_DELAY
+from topicring.model.api import StopDecision
 from topicring.model.diagnosis import Finding
-from topicring.model.errors import TopicringError
+from topicring.model.errors import ForbiddenError, TopicringError
 from topicring.model.ring import PeerInfo
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.runtime.diagnostics import format_bytes
@@ -363,6 +364,11 @@ class _PeerProcess:
             await (worker.leave_host(leave) if worker else leave())
             return register_client(arguments)
 
+        async def reserve_stop(arguments: dict[str, Any]) -> StopDecision:
+            if (name := arguments["name"]) != self._credentials.name:
+                raise ForbiddenError(f"--url is of {name}, and --data-dir of {self._name}")
+            return await inspection.request_host_stop()
+
         async def stop_host(arguments: dict[str, Any]) -> dict[str, object]:
             decision = await inspection.request_host_stop()
             if decision.reason:
@@ -394,6 +400,7 @@ class _PeerProcess:
 
         handlers: dict[str, CommandHandler] = {
             "leave": leave_exchange,
+            "reserve-stop": reserve_stop,
             "stop": stop_host,
             "get-removal-obstacle": get_removal_obstacle,
             "doctor": run_checks,

@@ -106,9 +106,6 @@ class InspectionHandlers:
                 api.Status,
                 parameters=("memory", "timeout_ms"),
             ),
-            Operation(
-                "stop_grant", "POST", "/v1/stop-grant", self._grant_stop, "local", api.StopDecision
-            ),
             Operation("livez", "GET", "/livez", self._check_live, "local", api.ProbeResponse),
             Operation("readyz", "GET", "/readyz", self._check_ready, "local", api.ProbeResponse),
             Operation("metrics", "GET", "/metrics", self._get_metrics, "local"),
@@ -147,10 +144,6 @@ class InspectionHandlers:
                 ) from error
             pss_bytes = memory.pss
         return describe_status(self._peer, pss_bytes, self._metrics.compute_mean_fanout())
-
-    async def _grant_stop(self, call: RoutedRequest) -> Response:
-        """Take this peer's turn to stop, if its group can do without it. It stops nothing."""
-        return Response(encode_json(await self.request_host_stop()))
 
     async def _check_live(self, call: RoutedRequest) -> Response:
         """Succeed while the process serves HTTP."""
