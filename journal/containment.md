@@ -49,6 +49,8 @@ The descriptor limit is one more [quota account](quotas.md). Two of that mechani
 The peer limit is checked by the leader that admits a peer, against its map. A check in the handshake has no global count. `issue-peer` only warns, because its
 directory cannot know which peers have left. No member is removed for the limit, because lowering a number must not cost a range its majority.
 A new peer may be the only holder of its institution's certificate, so the leader compares shared sets with it first.
+The first version admitted the peer also if that comparison timed out, and did not count a joiner between the plan of its entry and the append.
+Two first joiners then both got in. The comparison is now required, and a joiner counts for every limit until its entry is applied.
 
 ## Row checks
 

@@ -174,8 +174,6 @@ def test_peer_past_the_limit_of_its_institution_waits_until_another_leaves(tmp_p
     with LocalCluster(peers=5) as cluster, contextlib.ExitStack() as stack:
         directory, peers = tmp_path / "ice-lab", cluster.peers[3:]
         admit_institution(cluster, directory, "--max-peers=1")
-        # Otherwise the limit spreads from the first joiner, and a leader may admit both before.
-        run_command(cluster.exchange_dir, cluster.peers[0], "renew")
         for peer in peers:  # Only for their addresses.
             cluster.stop_peer(peer.name)
         for index, peer in enumerate(peers):

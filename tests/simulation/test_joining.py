@@ -12,13 +12,16 @@ from tests.support.simulation.network import SimulatedNetwork
 from tests.support.simulation.run import run_scenario
 from tests.support.simulation.scenario import build_plain_scenario
 from tests.support.simulation.script import define_script_test, run_script
+from topicring.gossip.protocol import GossipProtocol
 from topicring.membership.leadership.reconfigurator import Reconfigurator
-from topicring.model.errors import InvalidRequestError
+from topicring.model.errors import InvalidRequestError, OverloadedError
 from topicring.model.ring import Member
 from topicring.protocol.membership_messages import JoinRequest
 from topicring.protocol.method import NotSentError
 from topicring.protocol.state_size import StateSize
+from topicring.raft.driver.log import ReplicatedLog
 from topicring.replica.state.machine import RangeMachine
+from topicring.trust.certificates import InstitutionLimits
 
 
 def intercept_connections(intercepted_address, handle_attempt):
@@ -122,3 +125,62 @@ async def test_upgraded_group_admits_no_peer_of_an_earlier_version(controller):
     request = JoinRequest(group_id, Member(1, peer, is_voter=False), verify_address=False)
     with pytest.raises(InvalidRequestError, match="upgrade topicring"):
         await leader.peer.membership.current.leader.reconfigurator.admit_member(request)
+
+
+def delay_member_changes(delay):
+    """Hold each change between its plan and its append, as a change of the lease mode does."""
+    change_members = ReplicatedLog.change_members
+
+    async def change_late(*arguments):
+        await asyncio.sleep(delay)
+        return await change_members(*arguments)
+
+    return mock.patch.object(ReplicatedLog, "change_members", change_late)
+
+
+@pytest.mark.parametrize(("failure_duration", "start_gap"), [(0, 0), (0, 1), (20, 0)])
+def test_first_joiners_of_an_institution_cannot_exceed_its_limit(failure_duration, start_gap):
+    """Only the joiners have the limit, and for `failure_duration` they do not send it."""
+
+    async def add_joiners(controller):
+        exchange, reconcile_with = controller.exchange, GossipProtocol.reconcile_with
+        failure_end = exchange.scheduler.now + failure_duration
+
+        async def receive_limit(protocol, peer, *arguments):
+            if peer.institution == "lab":
+                if exchange.scheduler.now < failure_end:
+                    return False
+                exchange.verifier.institution_limits["lab"] = InstitutionLimits(1, max_peers=1)
+            return await reconcile_with(protocol, peer, *arguments)
+
+        with (
+            mock.patch.object(GossipProtocol, "reconcile_with", receive_limit),
+            delay_member_changes(2),
+        ):
+            nodes = []
+            for name in ("a@lab", "b@lab"):
+                nodes.append(exchange.add_node(exchange.add_host("region0", "lab"), name))
+                await asyncio.sleep(start_gap)
+            await asyncio.sleep(60)
+        [waiting] = [node for node in nodes if node.replica is None]
+        assert "--max-peers" in waiting.peer.get_status().unready_reason
+        waiting.decommission()
+
+    run_script(add_joiners, [5], request_rate=1.0)
+
+
+@define_script_test(5, request_rate=1.0)
+async def test_joiner_counts_toward_the_member_limit_before_its_entry_is_applied(controller):
+    exchange, [group_id] = controller.exchange, controller.get_group_ids()
+    leader = controller.get_voters(group_id)[0]
+    reconfigurator = leader.peer.membership.current.leader.reconfigurator
+    peer = msgspec.structs.replace(leader.info, name="late")
+    request = JoinRequest(group_id, Member(1, peer, is_voter=False), verify_address=False)
+    target = "topicring.membership.leadership.reconfigurator.compute_member_limit"
+    with mock.patch(target, return_value=6), delay_member_changes(5):
+        node = exchange.add_node()
+        await asyncio.sleep(3)
+        assert len(leader.replica.log.latest_configuration.members) == 5
+        with pytest.raises(OverloadedError, match="limit of 6 members"):
+            await leader.process.run(reconfigurator.admit_member(request))
+        await exchange.wait_until(lambda: node.is_ready)

@@ -157,9 +157,9 @@ class Gossip:
             if is_broadcast:
                 self._protocol.broadcast_items(added)
 
-    async def reconcile_with(self, peer: PeerInfo) -> None:
-        """Exchange the records and shared items that either side lacks, if `peer` answers."""
-        await self._protocol.reconcile_with(peer)
+    async def reconcile_with(self, peer: PeerInfo) -> bool:
+        """Exchange the records and items that either side lacks. Return whether `peer` answered."""
+        return await self._protocol.reconcile_with(peer)
 
     def store_ring_id(self) -> None:
         """Save the ring id with the next write, even if the map is still incomplete."""

@@ -9,7 +9,7 @@ from topicring.health.member_health import measure_cpu, probe_peer
 from topicring.health.member_status import CALL_TIMEOUT
 from topicring.membership.leadership.tasks import LeaderTasks
 from topicring.membership.lifecycle import MembershipLifecycle
-from topicring.model.errors import ForbiddenError
+from topicring.model.errors import ForbiddenError, UnavailableError
 from topicring.model.ring import GroupId, Member, MemberId, PeerInfo
 from topicring.protocol import membership_messages
 from topicring.protocol.handoff_messages import KEEP_SPLIT_ROWS, SPLIT_ROWS_TIMEOUT, PhaseRequest
@@ -106,13 +106,17 @@ class MembershipService:
     ) -> JoinReply | Redirect:
         group_id = request.group_id
         if request.verify_address and "@" in sender.peer.name and self._get_leader(group_id):
-            # Only the new peer may have its institution's certificate, with the limit on peers.
-            await self._gossip.reconcile_with(sender.peer)
+            await self._fetch_limits(sender.peer)
         leader, replica = self._get_leader(group_id), self._replicas.get_replica(group_id)
         if leader is None or replica is None:
             return self._replicas.redirect_to_leader(group_id)
         configuration = await leader.reconfigurator.admit_member(request)
         return JoinReply(configuration, replica.log.configuration_position)
+
+    async def _fetch_limits(self, joiner: PeerInfo) -> None:
+        """Only `joiner` may have its institution's certificate, with the limit on peers."""
+        if not await self._gossip.reconcile_with(joiner):
+            raise UnavailableError(f"{joiner.name} has not sent its institution's certificate")
 
     def _handle_claim(
         self, request: membership_messages.ClaimRequest, _: Sender

@@ -78,8 +78,7 @@ class Reconfigurator:
         self._range_map = range_map
         self._replica = replica
         self._log = replica.log
-        self._joiners: dict[MemberId, Member] = {}
-        self._applicants: dict[MemberId, Member] = {}  # Also while their entry is not applied.
+        self._joiners: dict[MemberId, Member] = {}  # While `admit_member` waits for them.
         self._admission_expiries: dict[MemberId, float] = {}  # Of new peers, until they catch up.
         self._leave_expiries: dict[MemberId, float] = {}
         self._next_spread_check = context.runtime.get_time() + SPREAD_CHECK_PERIOD
@@ -98,8 +97,7 @@ class Reconfigurator:
                     continue
             except TopicringError as error:
                 logger.info("could not change the members: %s", error)
-                await asyncio.sleep(FIRST_CHECK_DELAY)
-                await self._has_requests.wait_for(lambda: self._joiners, delay)
+                await asyncio.sleep(FIRST_CHECK_DELAY + delay)
             else:
                 await self._wait_for_next_check(delay)
             delay = min(2 * delay, CHECK_PERIOD)
@@ -144,15 +142,14 @@ class Reconfigurator:
                 await self._verify_address(member)
                 self._check_peer_limit(member)
             self._check_capacity(member.peer)
-            self._joiners[member.id] = self._applicants[member.id] = member
+            self._joiners[member.id] = member
             self._has_requests.notify()
         try:
             is_admitted = await self._replica.changed.wait_for(
                 lambda: self._log.configuration.get_member(member.id), CHANGE_TIMEOUT
             )
         finally:
-            self._applicants.pop(member.id, None)
-        self._joiners.pop(member.id, None)
+            self._joiners.pop(member.id, None)
         if not is_admitted:
             raise OutcomeUnknownError(f"the admission was not committed in {CHANGE_TIMEOUT} s")
         return self._log.configuration
@@ -231,7 +228,7 @@ class Reconfigurator:
         if is_healthy and delay == CHECK_PERIOD:
             delay = max(delay, UNREACHABLE_AFTER - max(state.silence for state in states))
         await self._has_requests.wait_for(
-            lambda: self._joiners or (is_healthy and self._leave_expiries), delay
+            lambda: self._list_pending_joiners() or (is_healthy and self._leave_expiries), delay
         )
 
     async def _confirm_leadership(self) -> bool:
@@ -277,15 +274,17 @@ class Reconfigurator:
         self._next_spread_check = now + SPREAD_CHECK_PERIOD
         return is_leader_blocking_spread(self.get_states(), replica.identity.member_id)
 
-    def _add_requested_changes(self, members: tuple[Member, ...]) -> tuple[Member, ...]:
-        joiners, self._joiners = self._joiners, {}
+    def _list_pending_joiners(self) -> list[Member]:
+        """Return the admissible joiners that the applied configuration lacks."""
         configuration = self._log.configuration
-        admitted = [
+        return [
             m
-            for m in joiners.values()
+            for m in self._joiners.values()
             if configuration.get_member(m.id) is None and configuration.admits_version(m.peer)
         ]
-        return assign_slots([*map(self._update_address, members), *admitted])
+
+    def _add_requested_changes(self, members: tuple[Member, ...]) -> tuple[Member, ...]:
+        return assign_slots([*map(self._update_address, members), *self._list_pending_joiners()])
 
     def _update_address(self, member: Member) -> Member:
         peer = self._log.get_member_health(member.id).peer
@@ -381,18 +380,18 @@ class Reconfigurator:
         peer_count = sum(len(record.members) for record in self._range_map.get_records())
         group_size = compute_group_size(self._context.manifest, peer_count)
         members = [member for member in self._log.configuration.members if not member.is_absent]
-        members += self._joiners.values()
+        members += self._list_pending_joiners()
         peers = {member.peer for member in members}
         if count_voter_slots(peers, 2) < count_voter_slots({*peers, peer}, 2) <= 2 * VOTER_COUNT:
             return  # Even a group that is full of a few credentials' workers needs it to split.
         if len(members) >= (capacity := compute_member_limit(group_size)):
             raise OverloadedError(f"the group has its limit of {capacity} members")
-        if has_sibling_limit([*members, *self._applicants.values()], peer, group_size):
+        if has_sibling_limit(members, peer, group_size):
             raise OverloadedError(f"the group has its limit of workers of {peer.credential_name}")
 
     def _check_peer_limit(self, member: Member) -> None:
         if max_peers := self._context.get_limits(member.peer.institution).max_peers:
-            own_members = [*self._log.latest_configuration.members, *self._applicants.values()]
+            own_members = [*self._log.latest_configuration.members, *self._joiners.values()]
             check_peer_limit(member.peer, max_peers, self._range_map.get_records(), own_members)
 
     def _begin_admission(self, member_id: MemberId) -> None:
