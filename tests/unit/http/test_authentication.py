@@ -49,3 +49,14 @@ def test_peer_without_the_revocations_of_its_ring_takes_no_write(server):
     descriptor = {"vector": [0, 0, 0], "source": "s"}
     statuses = [server.send_request("POST", "/v1/descriptors", descriptor).status for _ in range(2)]
     assert statuses == [503, 200]
+
+
+def test_only_reads_need_no_token(server):
+    paths = server.send_request("GET", "/openapi.json").body["paths"]
+    public_names = {
+        operation["operationId"]
+        for methods in paths.values()
+        for method, operation in methods.items()
+        if method != "get" and "security" not in operation
+    }
+    assert public_names == {"query", "query_batch", "count_facets", "get_batch", "check_deletions"}
