@@ -24,7 +24,8 @@ from topicring.cli.operator_options import (
     add_replace_ring_option,
     select_given_options,
 )
-from topicring.cluster.fork_server import serve_fork_requests
+from topicring.cli.progress import print_progress
+from topicring.cluster.fork_server import forward_progress, serve_fork_requests
 from topicring.cluster.launcher import DEFAULT_START_TIMEOUT, Launcher, stop_peers
 from topicring.cluster.manifest import describe_fit
 from topicring.cluster.state import ClusterDirectory
@@ -58,7 +59,9 @@ def _open_launcher(directory: ClusterDirectory) -> Iterator[Launcher]:
     with (
         convert_stop_signals(),
         ignore_signals_during_cleanup(),
-        closing(Launcher(directory, is_background=True)) as launcher,
+        closing(
+            Launcher(directory, is_background=True, report_progress=print_progress)
+        ) as launcher,
     ):
         try:
             yield launcher
@@ -204,7 +207,8 @@ def run_fork_server(
     context: click.Context, directory: ClusterDirectory, exchange_directory: Path, temporary: bool
 ) -> None:
     """Load the peer's code, and fork peers for the launcher that started this process."""
-    preload_peer_code(Authority.load(exchange_directory).manifest, _PRELOADED_MODULES)
+    with forward_progress():
+        preload_peer_code(Authority.load(exchange_directory).manifest, _PRELOADED_MODULES)
     root_command = context.find_root().command
     serve_fork_requests(lambda arguments: root_command.main(arguments, prog_name="topicring"))
     if temporary:

@@ -13,6 +13,7 @@ import click
 from topicring import Client
 from topicring.cli.demo_data import Scenario, create_vector_scenario
 from topicring.cli.demo_text_data import create_text_scenario
+from topicring.cli.progress import print_progress
 from topicring.cluster.launcher import DEFAULT_START_TIMEOUT, Launcher, stop_peers
 from topicring.cluster.manifest import describe_fit
 from topicring.cluster.state import ClusterDirectory, ClusterPeer, ClusterState
@@ -43,8 +44,9 @@ def run_demo(keep: bool, uses_text: bool) -> None:
     """
     scenario = create_text_scenario() if uses_text else create_vector_scenario()
     directory = ClusterDirectory(Path(tempfile.mkdtemp(prefix="topicring-demo-")))
-    with closing(Launcher(directory, is_temporary=not keep)) as launcher:
-        _print_heading(f"1. Starting {_PEER_COUNT} peer processes (a first run compiles kernels)")
+    launcher = Launcher(directory, is_temporary=not keep, report_progress=print_progress)
+    with closing(launcher):
+        _print_heading(f"1. Starting {_PEER_COUNT} peer processes")
         start_time = time.perf_counter()
         launcher.start_cluster(_PEER_COUNT, scenario.cluster_options, DEFAULT_START_TIMEOUT)
         click.echo(describe_fit(Authority.load(Path(launcher.state.exchange_dir)).manifest))

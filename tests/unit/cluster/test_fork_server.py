@@ -12,8 +12,11 @@ from topicring.model.errors import TopicringError
 from topicring.server.pid_file import find_process, wait_for_exit
 
 SERVER_SCRIPT = """
-import signal, sys
-from topicring.cluster.fork_server import serve_fork_requests
+import logging, signal, sys
+from topicring.cluster.fork_server import forward_progress, serve_fork_requests
+
+with forward_progress():
+    logging.getLogger("topicring.kernels").info("group 1 of 2")
 
 def run_command(arguments):
     print("started")
@@ -37,6 +40,13 @@ def server(log_path):
 def test_exit_code_and_output_are_kept(server, log_path):
     assert server.run_command(["3"], str(log_path)) == 3
     assert log_path.read_text() == "started\n"
+
+
+def test_progress_of_the_start_reaches_the_owner(log_path):
+    command, messages = [sys.executable, "-c", SERVER_SCRIPT], []
+    with closing(ForkServer(command, log_path, report_progress=messages.append)) as server:
+        assert server.run_command(["3"], str(log_path)) == 3
+    assert messages == ["group 1 of 2"]
 
 
 def test_killed_child_is_reaped_and_close_kills_the_rest(server, log_path):
