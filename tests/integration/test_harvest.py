@@ -6,12 +6,15 @@ import pytest
 from click.testing import CliRunner
 
 from tests.support.catalog_server import SEARCH_PATH, CatalogServer, build_package
+from tests.support.client.cluster_client import client
 from tests.support.encoder_models import get_model_directory
-from topicring import Client, LocalCluster
+from topicring import LocalCluster
 from topicring.cli.main import main
 from topicring.encoder.encoder import Encoder
 from topicring.files import text_vectors
 from topicring.harvest import download
+
+__all__ = ["client"]
 
 PACKAGE_COUNT = 30
 PAGE_SIZE = 8
@@ -21,13 +24,6 @@ PAGE_SIZE = 8
 def cluster():
     with LocalCluster(3, encoder=get_model_directory()) as cluster:
         yield cluster
-
-
-@pytest.fixture
-def client(cluster):
-    with Client(cluster.urls, cluster.token) as client:
-        client.delete_many([descriptor.id for descriptor in client.list_descriptors()])
-        yield client
 
 
 @pytest.fixture

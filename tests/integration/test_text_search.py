@@ -13,11 +13,14 @@ from click.testing import CliRunner
 from playwright.sync_api import expect
 
 from tests.support.browser import launch_browser
+from tests.support.client.cluster_client import client
 from tests.support.encoder_models import get_model_directory, link_model, require_hub
 from topicring import AsyncClient, Client, InvalidRequestError, LocalCluster, UnavailableError
 from topicring.cli.demo_text_data import list_text_rows
 from topicring.cli.main import main
 from topicring.encoder.encoder import Encoder, load_encoder
+
+__all__ = ["client"]
 
 ROWS = list_text_rows()[::10]
 TEXT_OPTIONS = ("--text-column", "title", "--text-column", "description")
@@ -39,13 +42,6 @@ def cluster(request, tmp_path_factory):
         options["text_columns"] = ("title", "description")
     with LocalCluster(3, **options) as cluster:
         yield cluster
-
-
-@pytest.fixture
-def client(cluster):
-    with Client(cluster.urls, cluster.token) as client:
-        client.delete_many([descriptor.id for descriptor in client.list_descriptors()])
-        yield client
 
 
 @pytest.fixture

@@ -142,7 +142,7 @@ async def check_gateways(exchange, workload):
         if not await client.send_write(request, _FINAL_TIMEOUT, gateway):
             raise ViolationError(f"a write through {gateway.name} failed after convergence")
         vector = client.history.get_vector(request.writes[0].key)
-        if not await client.query(vector, 20, _FINAL_TIMEOUT, node=gateway):
+        if not await client.query(vector, 1000, _FINAL_TIMEOUT, node=gateway):
             raise ViolationError(f"a query through {gateway.name} was not complete")
 
 

@@ -153,3 +153,49 @@ def test_cancelled_search_builds_no_further_index(monkeypatch):
     with pytest.raises(TimeoutError):
         table_view.search(build_query({"metadata.a": -1}), KEY_SPACE)
     assert [bool(segment.field_index) for segment in table._segments] == [True, False]
+
+
+def test_search_that_times_out_during_cold_reads_stops_and_leaves_the_index_due(monkeypatch):
+    table = build_large_table()
+    [file] = table.capture().persist(RecordingStore()).files
+    table_view, offsets = table.freeze_view(RecordingStore()), []
+
+    def cancel_search(offset, _):
+        offsets.append(offset)
+        table_view.is_cancelled = True
+
+    with monkeypatch.context() as patches:
+        patches.setattr(file, "is_cached", False)
+        patches.setattr(file, "prefetch", cancel_search)
+        with pytest.raises(TimeoutError):
+            table_view.search(RARE_QUERY, KEY_SPACE)
+    assert 0 < len(offsets) <= RARE_QUERY.k  # Only the first page was read.
+    # The compactor builds a missing index after any filter, so a retry then succeeds.
+    assert table.find_unindexed_segment(must_be_large=True)
+    assert table.try_search(RARE_QUERY, KEY_SPACE, SLICE_WORK) is None
+    build_indexes(table, RecordingStore())
+    assert count_hits(table.try_search(RARE_QUERY, KEY_SPACE, SLICE_WORK)) == 10
+
+
+@pytest.mark.parametrize(
+    ("build_metadata", "max_bytes_per_row"),
+    [
+        (lambda row: {}, 0),
+        (lambda row: {"licence": "CC0", "year": 1990 + row % 30}, 0),
+        (lambda row: {f"f{number}": row % 7 for number in range(30)}, 0),
+        (lambda row: {f"key{row}": f"unique{row}"}, 0),
+        (lambda row: {"title": " ".join(f"w{row * n % 9973}" for n in range(1, 41))}, 0),
+    ],
+    ids=["empty", "tiny", "many_fields", "unique_keys", "many_words"],
+)
+def test_size_of_an_index_is_bounded(build_metadata, max_bytes_per_row):
+    build_indexes(table := build_table(list(map(build_metadata, range(ROW_COUNT)))))
+    [segment] = table._segments
+    *arrays, _ = segment.field_index.read_directory(may_block=True)
+    print(
+        "SIZE",
+        segment.field_index.file.ref.byte_count / ROW_COUNT,
+        segment.payload_bytes / ROW_COUNT,
+        sum(array.nbytes for array in arrays) / ROW_COUNT,
+    )
+    assert segment.field_index.file.ref.byte_count <= max_bytes_per_row * ROW_COUNT
