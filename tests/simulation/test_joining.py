@@ -169,7 +169,7 @@ def test_first_joiners_of_an_institution_cannot_exceed_its_limit(failure_duratio
     run_script(add_joiners, [5], request_rate=1.0)
 
 
-@define_script_test(5, request_rate=1.0)
+@define_script_test(10, request_rate=1.0)
 async def test_joiner_counts_toward_the_member_limit_before_its_entry_is_applied(controller):
     exchange, [group_id] = controller.exchange, controller.get_group_ids()
     leader = controller.get_voters(group_id)[0]
@@ -177,10 +177,10 @@ async def test_joiner_counts_toward_the_member_limit_before_its_entry_is_applied
     peer = msgspec.structs.replace(leader.info, name="late")
     request = JoinRequest(group_id, Member(1, peer, is_voter=False), verify_address=False)
     target = "topicring.membership.leadership.reconfigurator.compute_member_limit"
-    with mock.patch(target, return_value=6), delay_member_changes(5):
+    with mock.patch(target, return_value=11), delay_member_changes(5):
         node = exchange.add_node()
         await asyncio.sleep(3)
-        assert len(leader.replica.log.latest_configuration.members) == 5
-        with pytest.raises(OverloadedError, match="limit of 6 members"):
+        assert len(leader.replica.log.latest_configuration.members) == 10
+        with pytest.raises(OverloadedError, match="limit of 11 members"):
             await leader.process.run(reconfigurator.admit_member(request))
         await exchange.wait_until(lambda: node.is_ready)

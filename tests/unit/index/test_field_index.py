@@ -180,11 +180,11 @@ def test_search_that_times_out_during_cold_reads_stops_and_leaves_the_index_due(
 @pytest.mark.parametrize(
     ("build_metadata", "max_bytes_per_row"),
     [
-        (lambda row: {}, 0),
-        (lambda row: {"licence": "CC0", "year": 1990 + row % 30}, 0),
-        (lambda row: {f"f{number}": row % 7 for number in range(30)}, 0),
-        (lambda row: {f"key{row}": f"unique{row}"}, 0),
-        (lambda row: {"title": " ".join(f"w{row * n % 9973}" for n in range(1, 41))}, 0),
+        (lambda row: {}, 0.3),
+        (lambda row: {"licence": "CC0", "year": 1990 + row % 30}, 2),
+        (lambda row: {f"f{number}": row % 7 for number in range(30)}, 36),
+        (lambda row: {f"key{row}": f"unique{row}"}, 17),
+        (lambda row: {"title": " ".join(f"w{row * n % 9973}" for n in range(1, 41))}, 100),
     ],
     ids=["empty", "tiny", "many_fields", "unique_keys", "many_words"],
 )
@@ -192,10 +192,5 @@ def test_size_of_an_index_is_bounded(build_metadata, max_bytes_per_row):
     build_indexes(table := build_table(list(map(build_metadata, range(ROW_COUNT)))))
     [segment] = table._segments
     *arrays, _ = segment.field_index.read_directory(may_block=True)
-    print(
-        "SIZE",
-        segment.field_index.file.ref.byte_count / ROW_COUNT,
-        segment.payload_bytes / ROW_COUNT,
-        sum(array.nbytes for array in arrays) / ROW_COUNT,
-    )
     assert segment.field_index.file.ref.byte_count <= max_bytes_per_row * ROW_COUNT
+    assert sum(array.nbytes for array in arrays) <= max_bytes_per_row * ROW_COUNT / 8  # Resident.
