@@ -1,12 +1,14 @@
 """The catalog of `demo --text`: invented data sources, with model-written descriptions."""
 
 import itertools
+import os
 from typing import NamedTuple
 
 import click
 
 from topicring.cli.demo_data import Catalog, Scenario
 from topicring.encoder.encoder import create_encoder
+from topicring.encoder.errors import DIRECTORY_VARIABLE
 from topicring.model.encoder import (
     TEXT_DIGEST_FIELD,
     compute_encoder_digest,
@@ -72,8 +74,10 @@ class TextRow(NamedTuple):
 
 
 def create_text_scenario() -> Scenario:
-    click.echo(f"Embedding the catalog with {_MODEL} (a first run downloads 90 MB).")
-    encoder, rows = create_encoder(_MODEL), list_text_rows()
+    model = os.environ.get(DIRECTORY_VARIABLE) or _MODEL
+    note = " (a first run downloads 90 MB)" if model == _MODEL else ""
+    click.echo(f"Embedding the catalog with {model}{note}.")
+    encoder, rows = create_encoder(model), list_text_rows()
     texts = [f"{row.title}\n{row.description}" for row in rows]
     vectors, encoder_digest = encoder.embed_texts(texts), compute_encoder_digest(encoder.spec)
     metadata = [
@@ -86,7 +90,7 @@ def create_text_scenario() -> Scenario:
         for row, text in zip(rows, texts, strict=True)
     ]
     return Scenario(
-        cluster_options={"encoder": _MODEL, "sample": vectors},
+        cluster_options={"encoder": model, "sample": vectors},
         metric="cosine",
         topic_space=format_topic_space(encoder.spec),
         catalog=Catalog(vectors, [row.source for row in rows], metadata),

@@ -5,6 +5,8 @@ from collections.abc import Iterator
 
 from topicring.model.errors import InvalidRequestError
 
+DIRECTORY_VARIABLE = "TOPICRING_ENCODER_DIR"  # The remedy for a model that cannot be downloaded.
+
 
 class EncoderError(InvalidRequestError):
     """The model or a library is missing, altered or unsupported on this machine."""

@@ -9,11 +9,9 @@ from pathlib import Path
 import huggingface_hub
 from huggingface_hub.utils import disable_progress_bars  # type: ignore[attr-defined]
 
-from topicring.encoder.errors import EncoderError
+from topicring.encoder.errors import DIRECTORY_VARIABLE, EncoderError
 from topicring.model.encoder import EncoderSpec
 from topicring.runtime.files import is_directory, is_regular_file
-
-DIRECTORY_VARIABLE = "TOPICRING_ENCODER_DIR"
 
 CONFIG = "config.json"
 TOKENIZER = "tokenizer.json"
@@ -98,5 +96,6 @@ def _report_download_failure(subject: str) -> Iterator[None]:
         reason = " ".join(str(error).split())[:300] or type(error).__name__
         raise EncoderError(
             f"{subject} cannot be downloaded from Hugging Face ({reason}). Without access to it, "
-            f"copy the model to a directory, and name that in --encoder or {DIRECTORY_VARIABLE}"
+            "copy the model to a directory. Name that in --encoder when you create an exchange, "
+            f"and otherwise in {DIRECTORY_VARIABLE}"
         ) from None
