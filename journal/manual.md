@@ -13,13 +13,13 @@ an operator's page mixed the administrator's steps with its own. Most sentences 
 | Move whole pages beside the code | It would meet the word count, but leave users to read package READMEs. Used only for the design pages. |
 | Write by role from scratch, and then restore what was lost | Chosen |
 
-The first draft of the 18 pages had 16,100 words, against 34,700 that they replace. I had expected to need 19,000. About 9,000 of the
+The first draft of the 17 pages had 16,100 words, against 34,700 that they replace. I had expected to need 19,000. About 9,000 of the
 old words were design that only a contributor needs. Much of the rest repeated `--help`, `/openapi.json`, the help texts of
 `/metrics`, or a refusal whose own message names the remedy.
 
 Two passes then looked for lost facts. Reading each old page against the new ones restored about 700 words. A script then listed
 every code span and every quantity with a unit that no longer appeared in a page, a package README or the API's docstrings.
-That restored 9 more facts. The script cannot see a lost sentence without a number or a name.
+That restored 10 more facts. The script cannot see a lost sentence without a number or a name.
 
 ## Where each page went
 
