@@ -161,7 +161,10 @@ async def register_rows(
         context, ascending, encode_rows, timeout, is_abandoned, full_timeout, token
     )
     write.mean_row_bytes = batch.byte_count // max(len(batch), 1)
-    await write.run_registration(batch, request_id, batch.find_cuts(MAX_WRITE_BYTES, order))
+    # Members apply a merged entry request by request if one request has two parts in their range.
+    route_cuts = [bisect_left(ascending, route.interval.end) for route in context.range_map.routes]
+    cuts = batch.find_cuts(MAX_WRITE_BYTES, order, route_cuts)
+    await write.run_registration(batch, request_id, cuts)
     return [write.results[ascending[rank]] for rank in ranks.tolist()]
 
 

@@ -4,6 +4,7 @@ The encoding is little-endian: a header (u16 format version, u16 dimensions, u32
 keys, the float32 vectors, row count + 1 u32 payload offsets, and the payloads.
 """
 
+import bisect
 import itertools
 import struct
 from collections.abc import Iterable, Iterator, Sequence
@@ -185,10 +186,13 @@ class DescriptorBatch(msgspec.Struct, frozen=True, gc=False):
         """Yield consecutive non-empty parts, each a single row or at most `max_bytes` encoded."""
         return itertools.starmap(self.slice, itertools.pairwise(self.find_cuts(max_bytes)))
 
-    def find_cuts(self, max_bytes: int, order: Indices | None = None) -> list[int]:
+    def find_cuts(
+        self, max_bytes: int, order: Indices | None = None, preferred_cuts: Sequence[int] = ()
+    ) -> list[int]:
         """Return the first row of each part of `split`, and then the row count.
 
-        With `order`, the result is that of `take(order)`.
+        With `order`, the result is that of `take(order)`. A part that contains any of the ascending
+        `preferred_cuts` ends at the last one, unless it can hold all remaining rows.
         """
         row_count = len(self if order is None else order)
         if row_count and self.byte_count <= max_bytes:
@@ -198,7 +202,11 @@ class DescriptorBatch(msgspec.Struct, frozen=True, gc=False):
         cuts = [0]
         while (start := cuts[-1]) < row_count:
             limit = bytes_before[start] + max_bytes - _EMPTY_BATCH_BYTES
-            cuts.append(max(start + 1, int(bytes_before.searchsorted(limit, "right")) - 1))
+            stop = max(start + 1, int(bytes_before.searchsorted(limit, "right")) - 1)
+            index = bisect.bisect_right(preferred_cuts, stop) - 1
+            if stop < row_count and index >= 0 and preferred_cuts[index] > start:
+                stop = preferred_cuts[index]
+            cuts.append(stop)
         return cuts
 
 

@@ -78,6 +78,16 @@ async def test_large_batch_is_split_by_bytes_with_bounded_concurrency():
     assert max(len(call.request.write.rows) for call in exchange.endpoint.calls) <= MAX_WRITE_BYTES
 
 
+@run_in_virtual_time
+async def test_share_of_a_range_that_fits_one_message_is_not_split():
+    exchange = FakeExchange()
+    batch = build_batch(exchange.manifest, "p", exchange.rng.random((800, 4)), ["s" * 900] * 800)
+    assert batch.byte_count > 2 * MAX_WRITE_BYTES
+    assert await exchange.coordinator.register(batch, REQUEST_ID, 15.0) == [APPLIED] * 800
+    peer_names = [call.name for call in exchange.endpoint.calls]
+    assert len(peer_names) == len(set(peer_names)) > 4
+
+
 @pytest.mark.parametrize("old_member_fault", [None, REFUSED])
 @run_in_virtual_time
 async def test_stale_map_is_corrected_under_one_request_id(old_member_fault):
