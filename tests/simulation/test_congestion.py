@@ -12,15 +12,15 @@ from topicring.model.api import DEFAULT_WRITE_TIMEOUT
 
 MEMBER_COUNT = 11
 METADATA_BYTES = 900
-SINGLE_ROW_BYTES = 1_170  # With its entry, and the message that carries that.
 COMPRESSED_ROW_BYTES = 510  # The metadata is hexadecimal text.
+REQUEST_BYTES = 30  # A request's id, digest and position in a merged entry, compressed.
 OVERLOAD_FACTOR = 3
 WARMUP_DURATION = 10.0
 
 
 def compute_capacity(row_count, member_count=MEMBER_COUNT):
     """Return the rows a second that the leader's link can carry to all other members."""
-    row_bytes = SINGLE_ROW_BYTES if row_count == 1 else COMPRESSED_ROW_BYTES
+    row_bytes = COMPRESSED_ROW_BYTES + (REQUEST_BYTES if row_count == 1 else 0)
     return MIN_BYTES_PER_SECOND / (member_count - 1) / row_bytes
 
 

@@ -25,6 +25,9 @@ QUEUE_DURATION = 1.0
 MIN_WINDOW_BYTES = 64 << 10
 # A lane may always use this share of the window, whatever the other one has in flight.
 GUARANTEED_WINDOW_SHARE = 0.25
+# A backlog is released in steps of this share of the window. One by one, its writes would not share
+# compressed entries, and each commit would again release only one.
+RELEASED_WINDOW_SHARE = 1 / 8
 # A write is released only with this multiple of its expected commit latency left. An error here
 # gives an unknown outcome.
 LATENCY_MARGIN = 1.5
@@ -119,7 +122,11 @@ class WriteQueue:
         Unless this raises, `finish_ticket` must follow.
         """
         lane, now = self._lanes[ticket.is_bulk], self._get_time()
-        if not lane.queued_costs and self._has_capacity(ticket) and lane.resume_time <= now:
+        if (
+            not lane.queued_costs
+            and self._has_capacity(lane, ticket.cost)
+            and lane.resume_time <= now
+        ):
             lane.meter.end_backlog()
             self._release_ticket(ticket, lane, now)
             return
@@ -158,12 +165,12 @@ class WriteQueue:
         if is_due and self._has_lagging_member():
             lane.resume_time = now + CATCH_UP_PAUSE
 
-    def _has_capacity(self, ticket: Ticket) -> bool:
-        lane_cost, max_bytes = self._lanes[ticket.is_bulk].in_flight_cost, self._window.max_bytes
+    def _has_capacity(self, lane: _Lane, cost: float) -> bool:
+        lane_cost, max_bytes = lane.in_flight_cost, self._window.max_bytes
         return (
             not lane_cost
-            or self._in_flight_cost + ticket.cost <= max_bytes
-            or lane_cost + ticket.cost <= GUARANTEED_WINDOW_SHARE * max_bytes
+            or self._in_flight_cost + cost <= max_bytes
+            or lane_cost + cost <= GUARANTEED_WINDOW_SHARE * max_bytes
         )
 
     def _is_late(self, ticket: Ticket, wait: float, now: float) -> bool:
@@ -172,7 +179,14 @@ class WriteQueue:
 
     def _release_tickets(self, now: float) -> None:
         for lane in self._lanes:
-            while lane.queued_costs and self._has_capacity(ticket := lane.get_next_ticket()):
+            if not lane.queued_costs:
+                continue
+            step_cost = RELEASED_WINDOW_SHARE * self._window.max_bytes
+            if not self._has_capacity(lane, min(lane.queued_costs.total(), step_cost)):
+                continue
+            while lane.queued_costs:
+                if not self._has_capacity(lane, (ticket := lane.get_next_ticket()).cost):
+                    break
                 if lane.resume_time > now:
                     self._arm_pacing_timer(lane.resume_time - now)
                     break
