@@ -48,7 +48,7 @@ def test_large_command_is_compressed_once_every_member_can_read_that(older_names
 
 
 @define_script_test(5, 5)
-async def test_reharvest_beside_queries_takes_an_append_a_second_and_probes_no_link(controller):
+async def test_reharvest_beside_queries_takes_an_append_a_heartbeat_and_probes_no_link(controller):
     first_id, second_id = controller.get_group_ids()
     machine = controller.get_voters(first_id)[1].replica.machine
     entries, rng, tasks = controller.get_voters(second_id), random.Random(0), []
@@ -71,5 +71,5 @@ async def test_reharvest_beside_queries_takes_an_append_a_second_and_probes_no_l
             tasks.append(asyncio.create_task(register_batch(controller, rng.choice(entries), 15)))
             await asyncio.sleep(rng.expovariate(7))
         assert all(await asyncio.gather(*tasks))
-    assert tracker.call_count < 1.3 * (controller.exchange.scheduler.now - start_time)
+    assert tracker.call_count < 1.5 * (controller.exchange.scheduler.now - start_time)
     assert not any(pending_counts)

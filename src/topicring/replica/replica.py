@@ -103,8 +103,8 @@ class Replica:
         self.growth_limit = GrowthLimit()
         self.record_limiter = RecordLimiter(context.runtime)
         self.batching_policy = BatchingPolicy(context.runtime, context.endpoint.overload)
-        self.small_batcher = WriteBatcher(context.runtime.get_time)
-        self.bulk_batcher = WriteBatcher(context.runtime.get_time)
+        self.small_batcher = WriteBatcher(context.runtime.get_time, self.log.align_with_heartbeat)
+        self.bulk_batcher = WriteBatcher(context.runtime.get_time, self.log.align_with_heartbeat)
         self.large_write_lock = asyncio.Lock()  # Admits one in each loop iteration.
         self.write_appender = WriteAppender(self.log, self.machine, self.encode_for_log)
         pacer = BulkPacer(context.runtime, context.endpoint.overload)

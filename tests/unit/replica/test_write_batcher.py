@@ -67,6 +67,22 @@ async def test_write_after_a_pause_does_not_wait():
     assert recorder.delays[-1] == 0
 
 
+@pytest.mark.parametrize(("min_silence", "expected_end"), [(0.0, 0.45), (1.0, 0.9)])
+@run_in_virtual_time
+async def test_hold_ends_after_a_pause_or_at_its_aligned_time(min_silence, expected_end):
+    get_time = asyncio.get_running_loop().time
+    batcher, start_time = (
+        WriteBatcher(get_time, lambda _: start_time + 0.9 - get_time()),
+        get_time(),
+    )
+    for _ in range(6):
+        if not (hold := batcher.hold_write(1000, 1.0, min_silence)):
+            batcher.finish_write()
+        await asyncio.sleep(0.05)
+    await hold
+    assert get_time() - start_time == pytest.approx(expected_end, abs=0.005)
+
+
 @pytest.mark.parametrize(("writer_count", "max_slowdown"), [(1, 1.02), (4, 1.6), (64, 1.6)])
 @run_in_virtual_time
 async def test_writers_that_wait_for_replies_never_wait_out_the_period(writer_count, max_slowdown):

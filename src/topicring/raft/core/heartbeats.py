@@ -17,6 +17,9 @@ _LOW_LATENCY_ROUND_TRIP = 0.025
 _SECOND_PART_DELAY = 0.15
 # After an append to all members, the second part waits for the next append to replace it.
 _SECOND_PART_DELAY_AFTER_APPEND = 0.4
+# An append that is to carry a heartbeat is planned this much earlier, to allow for loop lag. The
+# lead differs between leaders, so that groups whose appends coincide once drift apart again.
+_APPEND_LEADS_MS = range(30, 94)
 
 
 class HeartbeatSchedule:
@@ -27,6 +30,12 @@ class HeartbeatSchedule:
         self.interval_end = now
         self._interval_start = -math.inf
         self._second_part: Sequence[Progress] = ()
+
+    def align_delay(self, delay: float, now: float) -> float:
+        """Shorten `delay`, so that an append after it replaces the last heartbeat within it."""
+        lead = _APPEND_LEADS_MS[self._local.id % len(_APPEND_LEADS_MS)] / 1000
+        excess = (now + delay + lead - self.interval_end) % self._local.heartbeat_interval
+        return delay - excess if excess < delay else delay
 
     def record_broadcast(self, now: float) -> None:
         """Let an append to all members carry the next heartbeat, or else the second part."""

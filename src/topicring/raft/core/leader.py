@@ -62,7 +62,7 @@ class Leader:
 
         self.tracker = GroupTracker(local, now)
         self.health = HealthEvaluator(local, self.tracker, now)
-        self._heartbeats = HeartbeatSchedule(local, self.tracker, now)
+        self.heartbeats = HeartbeatSchedule(local, self.tracker, now)
         self._notifications = NotificationSchedule()
         self._syncs = SyncSelector(local, self.tracker)
         self.successor_id: MemberId | None = None
@@ -98,7 +98,7 @@ class Leader:
         if self._sender.bulk_queue:
             return -math.inf
         return min(
-            self._heartbeats.deadline,
+            self.heartbeats.deadline,
             self._notifications.deadline,
             self._syncs.deadline,
             self._commit_deadline,
@@ -205,8 +205,12 @@ class Leader:
             status.released_request, follower.leased_request
         ):
             follower.lease = LeaseBound()
-        if status.awaited_index > self._notifications.due_index:
+        if status.awaited_index > max(self._notifications.due_index, self._local.log.commit_index):
             self._expedite_notifications()
+        elif (
+            follower.stream.sent_commit_index < status.awaited_index <= self._local.log.commit_index
+        ):
+            follower.needs_heartbeat = True  # The other members can wait for the next append.
         if status.is_urgent or follower.needs_heartbeat:
             self.health.monitor_append(follower, now)
             self._scheduled[member_id] = follower
@@ -246,11 +250,11 @@ class Leader:
         if now >= self._syncs.deadline:
             self._schedule_heartbeats(self._syncs.handle_timeout(now))
         if self._needs_broadcast:
-            self._heartbeats.record_broadcast(now)
-        if now >= self._heartbeats.interval_end:
+            self.heartbeats.record_broadcast(now)
+        if now >= self.heartbeats.interval_end:
             self._begin_interval(now)
-        elif now >= self._heartbeats.deadline:
-            self._schedule_periodic_heartbeats(self._heartbeats.take_second_part(), now)
+        elif now >= self.heartbeats.deadline:
+            self._schedule_periodic_heartbeats(self.heartbeats.take_second_part(), now)
         self._confirmed_round = self.tracker.get_confirmed_round()
         self.grants.begin_round(self._confirmed_round, now)
         if self.grants.urgent_round > self._voter_round:
@@ -290,7 +294,7 @@ class Leader:
             return False
         if has_synced and self._syncs.deadline == math.inf:
             return True  # A majority starts the timers for the members that have not replied.
-        index, deadline = self.durable_index, self._heartbeats.deadline
+        index, deadline = self.durable_index, self.heartbeats.deadline
         # Replies arrive roughly in the order of the appends, so this loop usually ends at once.
         for follower in reversed(self.tracker.followers.values()):
             if follower.appended_index <= index and deadline < follower.lease.expiry:
@@ -487,7 +491,7 @@ class Leader:
 
     def _begin_interval(self, now: float) -> None:
         self.health.update_impairments(now)
-        followers = self._heartbeats.begin_interval(self._needs_broadcast, now)
+        followers = self.heartbeats.begin_interval(self._needs_broadcast, now)
         self._schedule_periodic_heartbeats(followers, now)
         self.grants.expire_deadlines(now)
         self.grants.update_highest_deadline()

@@ -8,9 +8,9 @@ waits for an entry asks for the notification. No safety rule depends on any of t
 import math
 from collections import deque
 
-# A stream is steady while this many appends took at most this long.
+# A stream is steady while this many appends took at most this long: one with each heartbeat.
 _WINDOW_APPEND_COUNT = 8
-_MAX_WINDOW_DURATION = 4.0
+_MAX_WINDOW_DURATION = 7.5
 
 
 class NotificationSchedule:

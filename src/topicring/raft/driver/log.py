@@ -274,6 +274,12 @@ class ReplicatedLog(Driver):
             for follower in tracker.followers.values()
         )
 
+    def align_with_heartbeat(self, delay: float) -> float:
+        """Return the delay, of at most `delay`, after which an append costs the least."""
+        if (leader := self._node.leader) is None:
+            return delay
+        return leader.heartbeats.align_delay(delay, self._runtime.get_time())
+
     def probe_members(self) -> int:
         """Append an empty entry, which every healthy member syncs at once. Return its index."""
         index = self._get_leader().append_probe(self._runtime.get_time())

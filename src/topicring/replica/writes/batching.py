@@ -28,8 +28,12 @@ _TIMER_RESOLUTION = 0.001
 
 
 class WriteBatcher:
-    def __init__(self, get_time: Callable[[], float]) -> None:
+    def __init__(
+        self, get_time: Callable[[], float], align_period: Callable[[float], float] = float
+    ) -> None:
+        """`align_period` may shorten the period of a hold that begins now."""
         self._get_time = get_time
+        self._align_period = align_period
         self._waiters: list[asyncio.Future[None]] = []
         self._held_bytes = 0
         self._hold_start = self._hold_end = self._silence_end = math.inf
@@ -42,10 +46,12 @@ class WriteBatcher:
         self._lone_count = MAX_LONE_WRITES
         self._last_period = 0.0  # Of the last hold.
 
-    def hold_write(self, byte_count: int, period: float) -> asyncio.Future[None] | None:
+    def hold_write(
+        self, byte_count: int, period: float, min_silence: float = 0.0
+    ) -> asyncio.Future[None] | None:
         """Return a future that completes within `period`, or None if the write should not wait.
 
-        `finish_write` must follow.
+        A pause under `min_silence` does not end the hold. `finish_write` must follow.
         """
         now = self._get_time()
         self._record_gap(now - self._gap_start, period)
@@ -60,6 +66,7 @@ class WriteBatcher:
             if not self._should_begin_hold(period):
                 return None
             self._last_period = period
+            period = self._align_period(period)
         waiter = asyncio.get_running_loop().create_future()
         self._waiters.append(waiter)
         self._held_bytes += byte_count
@@ -67,7 +74,7 @@ class WriteBatcher:
         self._hold_end = min(self._hold_end, now + period)
         if len(self._waiters) == FULL_BATCH_COUNT:
             self._hold_end = min(self._hold_end, self._hold_start + FULL_BATCH_PERIOD)
-        self._silence_end = now + MAX_SILENT_GAPS * self._mean_gap
+        self._silence_end = now + max(MAX_SILENT_GAPS * self._mean_gap, min_silence)
         self._arm_timer(now)
         return waiter
 

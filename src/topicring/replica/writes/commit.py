@@ -44,6 +44,9 @@ ELECTION_TIMEOUT = 1.0
 MAX_UNCOPIED_ROWS = 65_536
 # An append of small writes takes along the bulk writes that have been held for this share.
 MIN_PIGGYBACK_SHARE = 0.8
+# All ranges see the same pauses between bulk requests, so a hold that a pause ends wakes the whole
+# ring at once. Only a share of this many rows is worth that. See journal/write-batching.md.
+MIN_EFFICIENT_ROWS = 32
 
 
 async def commit_write(
@@ -62,8 +65,8 @@ async def commit_write(
         return DeadlinePassed(wall_time)  # A coordinator that still waits corrects its offset.
     cost, is_bulk = compute_write_cost(write), request.batching_period > 0
     batcher = replica.bulk_batcher if is_bulk else replica.small_batcher
-    period = min(_get_batching_period(replica, request), request.timeout / 4)
-    hold = batcher.hold_write(cost, period)
+    period, min_silence = _get_hold_limits(replica, write, is_bulk)
+    hold = batcher.hold_write(cost, min(period, request.timeout / 4), min_silence)
     try:
         if hold:
             await hold
@@ -157,14 +160,16 @@ async def _append_in_turn(
     return checked.merge_outcomes(outcomes) if isinstance(outcomes, bytes) else outcomes
 
 
-def _get_batching_period(replica: Replica, request: WriteRequest) -> float:
-    period = replica.batching_policy.get_small_period()
-    if not request.batching_period:
-        return period
-    if replica.is_serving_queries:
-        return BULK_BATCHING_PERIOD
-    peer_count = len(replica.range_map.routes) * len(replica.log.configuration.members)
-    return min(max(period, BULK_BATCHING_PERIOD_PER_PEER * peer_count), BULK_BATCHING_PERIOD)
+def _get_hold_limits(replica: Replica, write: Write, is_bulk: bool) -> tuple[float, float]:
+    """Return the `period` and the `min_silence` of a write's hold."""
+    member_count = len(replica.log.configuration.members)
+    period = replica.batching_policy.get_small_period(member_count)
+    if not is_bulk:
+        return period, 0.0
+    ring_period = BULK_BATCHING_PERIOD_PER_PEER * len(replica.range_map.routes) * member_count
+    period = BULK_BATCHING_PERIOD if replica.is_serving_queries else max(period, ring_period)
+    min_silence = ring_period if write.row_count < MIN_EFFICIENT_ROWS else 0.0
+    return min(period, BULK_BATCHING_PERIOD), min_silence
 
 
 def _get_wall_time(context: ReplicaContext, replica: Replica) -> float:

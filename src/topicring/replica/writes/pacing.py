@@ -4,6 +4,7 @@ import math
 from typing import NamedTuple
 
 from topicring.protocol.commands import Write
+from topicring.protocol.replica_messages import BULK_BATCHING_PERIOD
 from topicring.runtime.environment import Runtime
 from topicring.runtime.lag import HostLoadMeter
 from topicring.runtime.overload import SAMPLE_INTERVAL, OverloadMonitor
@@ -20,10 +21,11 @@ SMALL_BATCHING_PERIOD = 0.025
 # A bulk request wakes every peer, so a larger ring holds it for longer.
 BULK_BATCHING_PERIOD_PER_PEER = 0.001
 # A leader holds small writes for longer as CPU becomes scarce: between these lags of its event
-# loop, or these busy shares of its host. See journal/write-batching.md.
-MAX_SMALL_BATCHING_PERIOD = 0.4  # After 0.5 s, a caller probes its link.
+# loop, or these busy shares of its host. Each member adds to the cost of an append, and so to the
+# longest period. See journal/write-batching.md.
+MAX_SMALL_BATCHING_PERIOD_PER_MEMBER = 0.05
 SHORTAGE_LAGS = 0.004, 0.007
-SHORTAGE_BUSY_SHARES = 0.5, 0.9
+SHORTAGE_BUSY_SHARES = 0.5, 0.8
 HOST_LOAD_PERIOD = 1.0
 
 # While a group answers queries, bulk entries get about a tenth of each member's event loop, and
@@ -46,12 +48,13 @@ def compute_write_cost(write: Write) -> int:
     return _ENTRY_COST + max(byte_count, _MIN_ROW_COST * write.row_count)
 
 
-def compute_small_batching_period(lag: float, busy_share: float) -> float:
-    """Return the longest hold of a small write."""
+def compute_small_batching_period(lag: float, busy_share: float, member_count: int) -> float:
+    """Return the longest hold of a small write. It grows exponentially with the shortage."""
     shortage = max(
-        _interpolate(lag, *SHORTAGE_LAGS), _interpolate(busy_share, *SHORTAGE_BUSY_SHARES)
+        0.0, _interpolate(lag, *SHORTAGE_LAGS), _interpolate(busy_share, *SHORTAGE_BUSY_SHARES)
     )
-    return max(SMALL_BATCHING_PERIOD, shortage * MAX_SMALL_BATCHING_PERIOD)
+    max_period = min(MAX_SMALL_BATCHING_PERIOD_PER_MEMBER * member_count, BULK_BATCHING_PERIOD)
+    return SMALL_BATCHING_PERIOD * math.pow(max(max_period / SMALL_BATCHING_PERIOD, 1), shortage)
 
 
 def _interpolate(value: float, low: float, high: float) -> float:
@@ -80,12 +83,13 @@ class BatchingPolicy:
         self._host_load = HostLoadMeter(runtime, HOST_LOAD_PERIOD)
         self._period, self._period_expiry = SMALL_BATCHING_PERIOD, -math.inf
 
-    def get_small_period(self) -> float:
+    def get_small_period(self, member_count: int) -> float:
         """Return the longest hold of a small write at present."""
         if (now := self._runtime.get_time()) >= self._period_expiry:
             if (lag := self._overload.sustained_lag) > SHORTAGE_LAGS[0]:
                 self._overload.request_sample()  # Otherwise the long period could outlast the lag.
-            self._period = compute_small_batching_period(lag, self._host_load.get_busy_share(now))
+            busy_share = self._host_load.get_busy_share(now)
+            self._period = compute_small_batching_period(lag, busy_share, member_count)
             self._period_expiry = now + SAMPLE_INTERVAL
         return self._period
 

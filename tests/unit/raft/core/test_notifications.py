@@ -58,3 +58,26 @@ def test_reader_gets_the_notification_in_one_round_trip(request_delay):
     group[6].node.follower.request_commit_index(group[6].now)
     group[6].advance()
     group.run_until(lambda: group[6].log.commit_index == index, timeout=0.003)
+
+
+def test_reader_of_a_committed_entry_wakes_no_other_member():
+    group = start_stream(gap=0.2)
+    group[6].node.follower.request_commit_index(group[6].now)
+    group[6].advance()
+    group.run_for(0.01)
+    assert count_unnotified(group) == len(group.running) - 2
+    assert group[6].log.commit_index == group[1].log.commit_index
+
+
+def test_aligned_appends_replace_all_heartbeats_and_notifications():
+    group = start_stream(gap=0.8)
+    heartbeats = group[1].node.leader.heartbeats
+    for _ in range(10):
+        group.run_for(0.1)
+        heard_at = group[6].node.local.leader_heard_at
+        group.run_for(heartbeats.align_delay(1.0, group[1].now))
+        assert group[6].node.local.leader_heard_at == heard_at
+        group.commit_write(is_routine=True)
+        group.run_for(0.01)
+        assert group[6].node.local.leader_heard_at > heard_at
+        assert group[6].log.commit_index == group[1].log.commit_index - 1
