@@ -88,6 +88,7 @@ def test_surplus_workers_are_gateways_and_leave_room_for_other_credentials():
         nodes = [exchange.add_worker(node) for node in [*exchange.nodes.values()] * 10]
         await exchange.wait_until(lambda: all(node.is_serving for node in nodes))
         assert sum(node.replica is None for node in nodes) == 3 * (11 - 6)
+        await exchange.wait_until_converged()
         for _ in range(2):
             exchange.add_credential()
         await exchange.wait_until(lambda: count_ranges(exchange) == 2)

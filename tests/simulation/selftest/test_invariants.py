@@ -104,6 +104,11 @@ def test_unconverged_ring_is_detected(peers, component, attribute, value, expect
     assert expected_reason in find_unconverged_reason(peers)
 
 
+def test_peer_without_a_replica_is_detected(peers):
+    peers["p1"].membership.replica = None
+    assert find_unconverged_reason(peers) == "peer p1 fits no range"
+
+
 def test_outdated_address_is_detected(peers):
     peers["p1"].endpoint.local = PeerInfo("p1", "p1:7001", "", "")
     assert "outdated address" in find_unconverged_reason(peers)

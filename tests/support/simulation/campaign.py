@@ -1,14 +1,16 @@
 """Runs many simulations in worker processes, and prints one line for each."""
 
+import asyncio
 import collections
 import functools
-import gc
 import multiprocessing
 import time
 import traceback
 from concurrent.futures import ProcessPoolExecutor, as_completed
 
 import click
+
+from topicring.server.memory import release_garbage
 
 
 def run_campaign(run, cases, job_count, replay_options, results_path=None):
@@ -41,7 +43,8 @@ def _read_results(path):
 
 def _run_case(run, has_traceback, case):
     """Return the text to print for `case`, and its counters, which are None if it failed."""
-    gc.collect()  # A run freezes all earlier objects, so it never frees those of the last run.
+    # A run freezes all earlier objects, so it never frees those of the last run.
+    asyncio.run(release_garbage())
     start_time = time.process_time()
     try:
         report = run(case)

@@ -3,9 +3,12 @@
 import collections
 
 from tests.support.simulation.history import ViolationError
+from topicring.balancing.spread import count_possible_groups
 from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START
 from topicring.model.ring import VOTER_COUNT
 from topicring.model.worker_names import get_credential_name
+
+_MAX_SIBLING_COUNT = 6  # The workers of one credential that a group of size 5 or 6 admits.
 
 
 def find_unconverged_reason(peers):
@@ -17,9 +20,11 @@ def find_unconverged_reason(peers):
             return f"peer {name} is not ready: {reason}"
         if peer.endpoint.overload.shed_level:
             return f"peer {name} still sheds load"
-        if (replica := peer.membership.replica) is None:
+        if (replica := peer.membership.replica) is not None:
+            groups[replica.log.identity.group_id].append(replica)
+    for name, peer in peers.items():
+        if peer.membership.replica is None and not _is_surplus_worker(name, peers, len(groups)):
             return f"peer {name} fits no range"
-        groups[replica.log.identity.group_id].append(replica)
     for group_id, replicas in groups.items():
         if reason := _find_group_reason(replicas, peers):
             return f"group {group_id:x} {reason}"
@@ -41,6 +46,20 @@ def find_unconverged_reason(peers):
         if any(record.version[:2] != versions.get(record.group_id) for record in records):
             return f"peer {name} has an outdated range map"
     return None
+
+
+def _is_surplus_worker(name, peers, group_count):
+    """Return whether every group has its limit of siblings, and no further group could form."""
+    sibling_counts = collections.Counter(
+        peer.membership.replica.log.identity.group_id
+        for other_name, peer in peers.items()
+        if peer.membership.replica and get_credential_name(other_name) == get_credential_name(name)
+    )
+    infos = [peer.endpoint.local for peer in peers.values()]
+    return (
+        list(sibling_counts.values()) == [_MAX_SIBLING_COUNT] * group_count
+        and count_possible_groups(info for info in infos if not info.avoids_voting) <= group_count
+    )
 
 
 def _find_group_reason(replicas, peers):
