@@ -57,7 +57,7 @@ def _is_surplus_worker(name, peers, group_count):
     )
     infos = [peer.endpoint.local for peer in peers.values()]
     return (
-        list(sibling_counts.values()) == [_MAX_SIBLING_COUNT] * group_count
+        sum(count >= _MAX_SIBLING_COUNT for count in sibling_counts.values()) == group_count
         and count_possible_groups(info for info in infos if not info.avoids_voting) <= group_count
     )
 

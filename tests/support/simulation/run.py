@@ -138,6 +138,8 @@ async def apply_load(exchange):
     if exchange.scenario.min_capacity_bytes:
         await exchange.wait_until_stable()
         await exchange.wait_until_converged()
+    for node in [node for node in exchange.nodes.values() if node.replica is None]:
+        node.decommission()  # A surplus worker's warning advises that; later faults need members.
     if names := exchange.scenario.isolated_faults:
         isolated_injector = IsolatedInjector(exchange, workload, injector.model)
         await isolated_injector.run_fault(injector.rng.choice(names))
