@@ -59,7 +59,7 @@ class DisklessVoter:
         mark = decode_watermark(self._context.disk.read_watermark())
         if mark is None or self._tombstones.get_tombstone(mark.identity.group_id).winner:
             return {}
-        position = max(mark.last_position, mark.lost_position)
+        position = max(mark.promised_position, mark.lost_position)
         return {mark.identity.group_id: WatermarkEvidence(mark.identity.member_id, position)}
 
     def withdraw_id(self, group_id: GroupId) -> None:

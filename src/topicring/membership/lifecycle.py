@@ -27,7 +27,7 @@ from topicring.membership.lifecycle_state import (
     check_transition,
 )
 from topicring.membership.locator import MemberLocator
-from topicring.membership.membership import Membership
+from topicring.membership.membership import CopySupersededError, Membership
 from topicring.membership.new_groups import FoundedGroup, FounderOffer, RecoveredGroup
 from topicring.membership.rejoining import plan_rejoining
 from topicring.membership.stored_copy import StoredCopy
@@ -38,7 +38,12 @@ from topicring.protocol.raft_state import Configuration, Lineage, Position, Wate
 from topicring.raft.core.errors import IdExpiredError, StateRollbackError
 from topicring.raft.core.forks import ForkLostError, RivalForkError
 from topicring.raft.driver.snapshots import ReloadRequiredError
-from topicring.raft.driver.startup import create_learner, load_replica, quarantine_replica
+from topicring.raft.driver.startup import (
+    clear_replica,
+    create_learner,
+    load_replica,
+    quarantine_replica,
+)
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
@@ -305,11 +310,17 @@ class MembershipLifecycle:
                     logger.warning("loading the replica again, which is now repaired")
                     self._may_have_missed_recovery = True
                     self._enter_state(Reloading())
+                except CopySupersededError as error:
+                    logger.warning("discarding the old copy to make room for a snapshot: %s", error)
+                    self._may_have_missed_recovery = True
+                    self._enter_state(Reloading(error.position))
                 finally:
                     self.retention.discard_capture()
                 if self.release_memory:
                     await self.release_memory()
-            case Reloading():
+            case Reloading(superseded_position=position):
+                if position:
+                    await clear_replica(self._context.disk, position)
                 await self._open_replica(await self._copy.load_replica())
             case Fenced() | Unassigned() if self._recovered_group:
                 await self._store_recovered_group(self._recovered_group)
@@ -380,7 +391,8 @@ class MembershipLifecycle:
         is_redundant = membership.is_copy_redundant
         if is_redundant and not await self.retention.confirm_captured_keys():
             is_redundant, origin = False, CopyOrigin.RETAINED
-        await self._copy.discard_replica(group_id, is_redundant, notice.position, winner, origin)
+        position = notice.position and max(notice.position, replica.log.discarded_position)
+        await self._copy.discard_replica(group_id, is_redundant, position, winner, origin)
 
     async def _hold_fenced_replica(self, replica: Replica) -> None:
         group_id, is_empty = replica.identity.group_id, not replica.log.last_index

@@ -7,6 +7,7 @@ until the peer is `Unassigned`; a recovered group also replaces a `Fenced` repli
 from dataclasses import dataclass
 
 from topicring.membership.membership import Membership
+from topicring.protocol.raft_state import Position
 from topicring.replica.replica import Replica
 from topicring.storage.errors import DiskFailedError
 
@@ -29,8 +30,11 @@ class Fenced:
     replica: Replica
 
 
+@dataclass(frozen=True)
 class Reloading:
-    """The stored replica was closed only for a new member id, or after a repair."""
+    """The stored replica was closed only for a new member id, after a repair, or to be emptied."""
+
+    superseded_position: Position | None = None  # The end of the log that is to be discarded.
 
 
 @dataclass(frozen=True)

@@ -6,6 +6,7 @@ import logging
 
 from topicring.fencing.fence_check import FenceCheck
 from topicring.fencing.fences import FenceSet
+from topicring.fencing.retention import confirm_owners
 from topicring.gossip.gossip import Gossip
 from topicring.health.liveness import LivenessMonitor
 from topicring.health.member_health import HealthMonitor
@@ -30,7 +31,9 @@ from topicring.protocol.membership_messages import (
     MemberStatusReply,
     RemovalNotice,
 )
+from topicring.protocol.raft_state import Position
 from topicring.replica.context import ReplicaContext
+from topicring.replica.ownership import predict_replica_ownership
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import TaskSet
 from topicring.storage.disk import StoredReplica
@@ -45,6 +48,16 @@ LEAVE_REQUEST_PERIOD = 0.5
 MAX_LEAVE_REFUSALS = 10
 # Covers several attempts to delete a quarantined copy, and the download's retry after each.
 SPACE_RELEASE_TIMEOUT = 30.0
+# A group that has not replaced a member by then may need it for its majority.
+REPLACEMENT_TIMEOUT = 10.0
+
+
+class CopySupersededError(Exception):
+    """The log that ends at `position` is to be discarded, to make room for a snapshot."""
+
+    def __init__(self, position: Position) -> None:
+        super().__init__(f"3 other voters have synced entries after index {position[1]}")
+        self.position = position
 
 
 class Membership:
@@ -153,9 +166,26 @@ class Membership:
             await log.control_changed.wait_until(lambda: log.cannot_hold_copy)
             self.replica.space.limit_reached.notify_satisfied()  # Wakes the `QuarantineCleaner`.
             await log.control_changed.wait_for(lambda: not log.cannot_hold_copy, timeout)
+            deadline = self._context.runtime.get_time() + REPLACEMENT_TIMEOUT
             while log.cannot_hold_copy:
                 await self._check_member_status(is_leaving=True)
+                if self._context.runtime.get_time() >= deadline:
+                    await self._discard_superseded_copy()
                 await asyncio.sleep(LEAVE_REQUEST_PERIOD)
+
+    async def _discard_superseded_copy(self) -> None:
+        """The copy stays while it has keys that the group has given to an owner that is lost."""
+        log, gossip = self.replica.log, self._gossip
+        position, leader = log.last_position, log.leader
+        if not (log.can_discard_copy and leader and await gossip.reconcile_with(leader.peer)):
+            return
+        interval = predict_replica_ownership(self.replica).interval
+        dropped_intervals = [interval] if interval else []
+        if interval and (record := gossip.range_map.get_record(self.replica.identity.group_id)):
+            dropped_intervals = interval.subtract(record.interval)
+        has_owners = await confirm_owners(self._context, gossip, dropped_intervals)
+        if has_owners and log.can_discard_copy and log.last_position == position:
+            self.end_membership(CopySupersededError(position))
 
     def end_membership(self, outcome: RemovalNotice | Exception) -> None:
         if self._outcome is None:

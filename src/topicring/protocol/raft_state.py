@@ -166,6 +166,8 @@ class HardState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     was_recovering: bool = False  # Only release 0.3.0 sets it: the disk may be an old copy.
     acknowledged_index: int = 0  # A lower bound. A change of it alone needs no write.
     empty_term: int = 0  # The last term that this copy entered with an empty log.
+    # The end of the log that this copy has discarded to make room for a snapshot.
+    discarded_position: Position = (0, 0)
 
 
 class SnapshotPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -47,6 +47,7 @@ class MemberReport(msgspec.Struct, array_like=True):
     has_rival_fork: bool = False  # It is closed until a recovery chooses between two histories.
     is_diverged: bool = False  # It is quarantined as `CopyOrigin.DIVERGED`.
     disk_trust: DiskTrust = DiskTrust.CONTINUED  # As in `Vote`.
+    discarded_position: tuple[int, int] = (0, 0)  # As in `HardState`.
 
 
 class SurveyRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

@@ -182,6 +182,7 @@ class RecoveryService:
             confirmed_state=summarize_state(replica.state) if is_confirmed else None,
             is_suspended=log.is_suspended,
             disk_trust=log.get_disk_trust(),
+            discarded_position=log.discarded_position,
             published_index=log.get_published_index(),
             has_rival_fork=self._membership.has_rival_fork,
         )

@@ -314,10 +314,11 @@ def can_win_election(candidate: MemberReport, replies: dict[str, SurveyReply]) -
             continue
         member, tombstones = replies[name].member, replies[name].tombstones
         if member is not None and member.identity.group_id == group_id:
-            if member.last_position <= position and not member.is_fenced:
+            promised = rules.get_promised_position(member.last_position, member.discarded_position)
+            if promised <= position and not member.is_fenced:
                 voter_ids.add(member.identity.member_id)
                 electors[name] = ElectorEvidence(
-                    rules.may_lack_entries(member.last_position, member.lost_position, position),
+                    rules.may_lack_entries(promised, member.lost_position, position),
                     WatermarkEvidence(member.identity.member_id, member.lost_position),
                     member.disk_trust,
                 )

@@ -68,10 +68,17 @@ class Checker:
 
     def check_polls(self):
         running = self._group.running
-        positions = {server.member_id: server.log.last_position for server in running}
+        positions = {server.member_id: server.local.promised_position for server in running}
         for server in running:
             if rules.has_committed_entries(server.log, positions):
                 assert self._has_committed(server.log, self.commit_index), "stale polled read"
+
+    def has_acknowledged_entries(self, image):
+        index = self._durable_index
+        return index <= image.base.index or any(
+            (entry.index, entry.term) == (index, self.committed_terms[index])
+            for entry in image.entries
+        )
 
     def _has_committed(self, log, index):
         return index <= log.base_index or (

@@ -545,6 +545,42 @@ class SnapshotFuzzer(Fuzzer):
         server.start(has_watermark=self._rng.random() < 0.5)
 
 
+class DiscardFuzzer(Fuzzer):
+    """No member has room for a snapshot beside a copy that it may discard, and copies take long."""
+
+    def __init__(self, seed):
+        super().__init__(seed)
+        self._are_downloads_stalled = False
+        self.group.can_download = lambda server: not self._are_downloads_stalled
+
+    def _start_admitted_members(self):
+        """The base class calls it after every action."""
+        super()._start_admitted_members()
+        for server in self.group.running:
+            is_active = server.is_idle and server.paused_until <= self.group.now
+            if is_active and server.node.follower.can_discard_copy():
+                server.discard_copy()
+            elif is_active and self._rng.random() < 0.3:
+                server.log.trim(server.log.commit_index)
+        self._are_downloads_stalled ^= self._rng.random() < 0.05
+        if self.group.checker.is_enabled:
+            self._check_durability()
+
+    def _check_durability(self):
+        """The intact disks hold every acknowledged entry, beside those that the model may lose."""
+        checker, faulty_names = self.group.checker, {s.peer.name for s in self._faulty_servers}
+        names = {
+            server.peer.name
+            for server in self.group.servers.values()
+            if server.has_copy and checker.has_acknowledged_entries(server.images[-1])
+        }
+        assert len(names | faulty_names) >= COPY_COUNT, "too few copies remain"
+
+    def _check_liveness(self):
+        self.group.can_download = lambda server: True
+        super()._check_liveness()
+
+
 def run_seeds(seeds, fuzzer_class=Fuzzer):
     counters = Counter()
     for seed in seeds:

@@ -33,6 +33,7 @@ from topicring.protocol.raft_state import (
 )
 from topicring.raft.core import rules
 from topicring.raft.core.campaign import build_diskless_vote
+from topicring.raft.core.discard import build_empty_copy
 from topicring.raft.core.errors import IdExpiredError, StateRollbackError
 from topicring.raft.core.forks import ForkGuard, ForkLostError, RivalForkError
 from topicring.raft.core.local import LocalState
@@ -227,11 +228,22 @@ class Server:
         self.watermark = WatermarkEvidence()
         if has_watermark:
             last = (self.images[-1].base, *self.images[-1].entries)[-1]
-            position = max((last.term, last.index), self.lost_position)
+            discarded_position = self.images[-1].hard_state.discarded_position
+            position = max((last.term, last.index), self.lost_position, discarded_position)
             self.watermark = WatermarkEvidence(self.member_id, position)
         self.node, self.has_copy, self.tombstone = None, False, tombstone or Tombstone()
         self._draw_id()
         self.id_origin = IdOrigin.START
+
+    def discard_copy(self):
+        """As a member does that has no room for a snapshot beside its copy."""
+        position, (hard_state, base, entries) = self.log.last_position, self.images[-1]
+        last = (base, *entries)[-1]
+        self.close()
+        if (last.term, last.index) == position:
+            self.images.append(DiskImage(*build_empty_copy(hard_state, base, position)))
+            self._group.counters["discarded_copies"] += 1
+        self.start()
 
     def start_empty(self, configuration):
         self.images.append(DiskImage(HardState(), SnapshotPoint(0, 0, configuration)))
@@ -352,7 +364,7 @@ class Server:
         if node.is_write_due(self.now) and not self._is_writing:
             self._is_writing = True
             self._schedule_callback(self.sync_delay, self._finish_write, *node.begin_write())
-        if node.follower.needs_snapshot and not self._is_downloading:
+        if node.follower.needs_snapshot and not self._is_downloading and group.can_download(self):
             self._begin_download()
         delay = max(node.get_deadline(self.now) - self.now, 0) / self.clock_rate + 1e-6
         if group.now + delay < self._timer_time - 1e-5:
@@ -444,6 +456,7 @@ class Group:
         self.blocked_links = set()
         # Returns the delay of each delivered copy of a message.
         self.get_delays = lambda sender_id, receiver_id, message: [self.delay]
+        self.can_download = lambda server: True
         self.counters = Counter()
         self.peer_names = {}  # By member id.
         self.new_ids = itertools.count(10_000)

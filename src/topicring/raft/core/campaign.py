@@ -14,7 +14,7 @@ _RETRY_BACKOFF = 1.5
 
 
 def build_vote(local: LocalState, request: VoteRequest, now: float) -> Vote:
-    position = local.log.last_position
+    position = local.promised_position
     return Vote(
         term=local.term,
         campaign_id=request.campaign_id,

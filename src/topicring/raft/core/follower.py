@@ -5,7 +5,7 @@ import math
 from topicring.model.clocks import LeaseMode
 from topicring.model.ring import MemberId
 from topicring.protocol.raft_messages import Ack, Append, Grant, Rejection, ShortAppend, Status
-from topicring.protocol.raft_state import Entry
+from topicring.protocol.raft_state import Entry, Position
 from topicring.raft.core import rules
 from topicring.raft.core.errors import StateRollbackError
 from topicring.raft.core.local import LocalState
@@ -15,6 +15,7 @@ class Follower:
     def __init__(self, local: LocalState) -> None:
         self._local = local
         self.needs_snapshot = False
+        self._superseded_position: Position | None = None  # Of the log, when that was proven.
         self.reply_deadline = math.inf
         self.sync_index = 0  # The leader waits for this member's disk up to this index.
         self._leader_id: MemberId | None = None  # Unlike local.leader_id, survives a timeout.
@@ -126,7 +127,9 @@ class Follower:
 
     def handle_entries(self, append: Append, now: float) -> None:
         local, log = self._local, self._local.log
-        if append.reported_index > log.last_index:
+        if append.reported_index > log.last_index and (
+            append.reported_index > local.promised_position[1]
+        ):
             raise StateRollbackError((append.term, append.reported_index))
         if append.term > log.last_term:
             self._check_committed_entries(append)
@@ -140,6 +143,8 @@ class Follower:
                 self.needs_snapshot = False
         elif append.is_log_start:
             self.needs_snapshot = True
+            if rules.is_copy_superseded(log, append.previous_index, append.acknowledged_index):
+                self._superseded_position = log.last_position
         else:
             self._reject_append(append, now)
         self._leader_commit_index = max(self._leader_commit_index, append.commit_index)
@@ -153,6 +158,12 @@ class Follower:
         local.lease.activate_grants(self._match_index)
         if append.impairment is not None:
             self._release_lease(append.grant, now)
+
+    def can_discard_copy(self) -> bool:
+        """Return whether this member may empty its log, to make room for the snapshot."""
+        log = self._local.log
+        is_superseded = log.last_index > 0 and log.last_position == self._superseded_position
+        return self.needs_snapshot and is_superseded
 
     def get_committed_index(self) -> int:
         """A restart lowers `commit_index`, but not `acknowledged_index`."""

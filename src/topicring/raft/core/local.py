@@ -67,6 +67,7 @@ class LocalState:
         self.vote = hard_state.vote
         self.acknowledged_index = hard_state.acknowledged_index
         self.empty_term = hard_state.empty_term
+        self.discarded_position = hard_state.discarded_position
         self.synced_hard_state = hard_state
 
         self.leader_id: MemberId | None = None
@@ -101,7 +102,12 @@ class LocalState:
             self.vote,
             acknowledged_index=self.acknowledged_index,
             empty_term=self.empty_term,
+            discarded_position=self.discarded_position,
         )
+
+    @property
+    def promised_position(self) -> Position:
+        return rules.get_promised_position(self.log.last_position, self.discarded_position)
 
     @property
     def is_hard_state_synced(self) -> bool:
@@ -132,7 +138,7 @@ class LocalState:
         return IdOrigin.STALL_BEFORE_ADMISSION if is_start and not is_admitted else IdOrigin.STALL
 
     def get_disk_trust(self, now: float) -> DiskTrust:
-        if rules.is_disk_disproved(self.log.last_position, self.lost_position, self.empty_term):
+        if rules.is_disk_disproved(self.promised_position, self.lost_position, self.empty_term):
             return DiskTrust.DISPROVED
         if now < self.disk_confirmed_at + CONFIRMATION_LIFETIME:
             return DiskTrust.CONFIRMED

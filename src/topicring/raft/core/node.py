@@ -263,9 +263,8 @@ class Node:
             self._reset_election_timer(now)
 
     def _is_acceptable(self, request: VoteRequest) -> bool:
-        return rules.is_candidate_current(request, self.local.log) and rules.is_past_tombstone(
-            request.position, None, self.local.tombstone
-        )
+        is_current = rules.is_candidate_current(request, self.local.promised_position)
+        return is_current and rules.is_past_tombstone(request.position, None, self.local.tombstone)
 
     def _has_live_leader(self, now: float) -> bool:
         local = self.local
@@ -278,7 +277,7 @@ class Node:
     def _can_campaign(self, now: float) -> bool:
         """Any copy may be the only newest one. But a peer without a slot tries late and rarely."""
         local, log = self.local, self.local.log
-        if self.is_installing or not log.last_index:
+        if self.is_installing or not log.last_index or log.last_position < local.promised_position:
             return False
         if not rules.is_past_tombstone(log.last_position, None, local.tombstone):
             return False
@@ -335,7 +334,7 @@ class Node:
         self._step_down(now)
         self.local.term = term
         self.local.vote = None
-        if not self.local.log.last_index:
+        if self.local.promised_position == (0, 0):
             self.local.empty_term = term  # It is synced with the term, before any snapshot.
         self.local.lease.cancel_requests()
         self.follower = Follower(self.local)

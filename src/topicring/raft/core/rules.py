@@ -84,8 +84,21 @@ def is_vote_available(vote: MemberId | None, candidate_id: MemberId) -> bool:
     return vote is None or vote == candidate_id
 
 
-def is_candidate_current(request: VoteRequest, log: EntryLog) -> bool:
-    return request.position >= log.last_position
+def is_candidate_current(request: VoteRequest, position: Position) -> bool:
+    return request.position >= position
+
+
+def get_promised_position(position: Position, discarded_position: Position) -> Position:
+    """A member that has discarded its log votes, and answers polls, as if it still had it."""
+    return max(position, discarded_position)
+
+
+def is_copy_superseded(log: EntryLog, missing_index: int, acknowledged_index: int) -> bool:
+    """`log` lacks the leader's entry at `missing_index`. Return whether it may be discarded.
+
+    If it lacks an acknowledged entry, 3 other voters have synced every committed entry that it has.
+    """
+    return acknowledged_index >= min(missing_index, log.last_index + 1)
 
 
 def get_inherited_lease_expiry(horizons: Mapping[MemberId, float]) -> float:

@@ -71,6 +71,7 @@ class SnapshotDownloader:
     ) -> None:
         self.warning = ActiveWarning(logger)
         self.lacks_capacity = False  # The last attempt found too little memory or disk space.
+        self._would_fit = False  # In place of the old copy, as of the last attempt.
         self._runtime = runtime
         self._disk = disk
         self._local = local
@@ -84,6 +85,10 @@ class SnapshotDownloader:
         self._retry_delay = _MIN_RETRY_DELAY
         self._stall_timeout = MIN_STALL_TIMEOUT
         self._failing_since = math.inf
+
+    @property
+    def is_blocked_by_old_copy(self) -> bool:
+        return self.lacks_capacity and self._would_fit
 
     async def download_snapshot(self, replaced_memory_bytes: int) -> Snapshot | None:
         """Make one attempt. The next one continues with the files that this one has received."""
@@ -185,6 +190,7 @@ class SnapshotDownloader:
             # A leader of the local term may lack entries that the later term has committed.
             raise UnavailableError(f"this member has not entered the leader's term {reply.term}")
         size, source = reply.size, reply.source
+        self._would_fit = source is not None
         # The old copy counts as free, although it stays until the new one is complete.
         shortage = _describe_shortage(
             "memory",

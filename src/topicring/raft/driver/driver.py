@@ -239,14 +239,14 @@ class Driver:
         now = self._runtime.get_time()
         if not self._check_id(now):
             raise UnavailableError(UNCONFIRMED_ID)
-        return *self._log.last_position, self._local.group_clock.read_time(now)
+        return *self._local.promised_position, self._local.group_clock.read_time(now)
 
     def build_report(self) -> VoterReport:
         local, now = self._local, self._runtime.get_time()
         self._check_id(now)
         is_stalled = self._id_check is not None and self._id_check.is_stall
         group_time = local.group_clock.read_time(now) if self._is_running else None
-        return VoterReport(local.term, self._log.last_position, group_time, is_stalled)
+        return VoterReport(local.term, local.promised_position, group_time, is_stalled)
 
     def _check_id(self, now: float) -> bool:
         """Return whether this member may act. Call it first: any event may follow a resume."""

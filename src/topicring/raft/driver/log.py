@@ -66,6 +66,13 @@ class ReplicatedLog(Driver):
         needs_snapshot |= self.repair_warning.message is not None
         return self._snapshots.downloader.lacks_capacity and needs_snapshot
 
+    @property
+    def can_discard_copy(self) -> bool:
+        """Whether the required snapshot would fit without this copy, which 3 others supersede."""
+        return self._snapshots.downloader.is_blocked_by_old_copy and (
+            self._node.follower.can_discard_copy()
+        )
+
     def set_write_barrier(self, barrier: WriteBarrier) -> None:
         self._writer.barrier = barrier
 
@@ -85,6 +92,10 @@ class ReplicatedLog(Driver):
     @property
     def lost_position(self) -> Position:
         return self._local.lost_position
+
+    @property
+    def discarded_position(self) -> Position:
+        return self._local.discarded_position
 
     @property
     def lacks_election_evidence(self) -> bool:

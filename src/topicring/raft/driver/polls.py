@@ -118,7 +118,7 @@ class VoterPoller:
         poll = _Poll(self._next_waiters, now)
         self._next_waiters = []
         self.polls.append(poll)
-        poll.positions[local.id] = (0, 0)  # The log is always as recent as itself.
+        poll.positions[local.id] = local.discarded_position  # A log is as recent as itself.
         if ranking and ranking.configuration is local.log.configuration and now < ranking.expiry:
             poll.unasked_ids = ranking.other_ids
             self._ask_voters(poll, ranking.fastest_ids, ranking.hedge_delay)

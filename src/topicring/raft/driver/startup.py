@@ -1,5 +1,6 @@
 """The ways to obtain a stored replica: restart, found a group, or join one."""
 
+import contextlib
 import dataclasses
 import logging
 import random
@@ -8,7 +9,14 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 from topicring.model.ring import Member, generate_id
-from topicring.protocol.raft_state import Configuration, HardState, IdOrigin, SnapshotPoint
+from topicring.protocol.raft_state import (
+    Configuration,
+    HardState,
+    IdOrigin,
+    Position,
+    SnapshotPoint,
+)
+from topicring.raft.core.discard import build_empty_copy
 from topicring.raft.core.modes import set_best_mode
 from topicring.raft.driver import watermark
 from topicring.raft.driver.applier import CapturedState
@@ -50,6 +58,15 @@ async def quarantine_replica(disk: Disk, error: CorruptDataError) -> None:
     await disk.quarantine()
 
 
+async def clear_replica(disk: Disk, position: Position) -> None:
+    """Empty the closed replica, if its log still ends at `position`. Its watermark stays valid."""
+    with contextlib.suppress(CorruptDataError):  # `load_replica` follows, and reports it.
+        stored = await disk.load()
+        if stored and watermark.build_watermark(stored).last_position == position:
+            hard_state, point = build_empty_copy(stored.hard_state, stored.snapshot.point, position)
+            await disk.create(stored.identity, hard_state, Snapshot(point, ()))
+
+
 def continue_watermark(
     stored: StoredReplica, found: Watermark | None, rng: random.Random, is_upgrade: bool
 ) -> Watermark:
@@ -63,7 +80,7 @@ def continue_watermark(
     if found is not None and found.identity.group_id == stored.identity.group_id:
         lost_position = found.lost_position
         if watermark.is_rolled_back(stored, found):
-            lost_position, origin = max(lost_position, found.last_position), IdOrigin.START
+            lost_position, origin = max(lost_position, found.promised_position), IdOrigin.START
             logger.warning("the data directory is older than the one that this peer last used")
         elif not is_upgrade:
             member_id, origin = found.identity.member_id, found.id_origin

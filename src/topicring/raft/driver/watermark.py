@@ -8,6 +8,7 @@ import msgspec
 
 from topicring.model.ring import MemberId
 from topicring.protocol.raft_state import HardState, IdOrigin, Position
+from topicring.raft.core import rules
 from topicring.storage.disk import Disk, Identity, StoredReplica
 
 
@@ -26,6 +27,10 @@ class Watermark(msgspec.Struct, frozen=True, array_like=True, tag=1):
     def stored_identity(self) -> Identity:
         member_id = self.label_id or self.identity.member_id
         return msgspec.structs.replace(self.identity, member_id=member_id)
+
+    @property
+    def promised_position(self) -> Position:
+        return rules.get_promised_position(self.last_position, self.hard_state.discarded_position)
 
 
 def build_watermark(stored: StoredReplica) -> Watermark:
@@ -52,5 +57,5 @@ def is_rolled_back(stored: StoredReplica, watermark: Watermark) -> bool:
         stored.identity != watermark.stored_identity
         or actual.term < expected.term
         or (actual.term == expected.term and expected.vote not in (None, actual.vote))
-        or build_watermark(stored).last_position < watermark.last_position
+        or build_watermark(stored).promised_position < watermark.promised_position
     )

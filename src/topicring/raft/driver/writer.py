@@ -93,7 +93,10 @@ class LogWriter:
         write_watermark(self._disk, renewed)
 
     async def save_checkpoint(self, snapshot: Snapshot) -> None:
-        await self._sync_log()  # A snapshot must not be ahead of the stored term or entries.
+        # A snapshot must not be ahead of the stored term or entries. And a member that is behind
+        # it may need the acknowledged index, also after a restart of all the others.
+        local = self._node.local
+        await self._sync_log(local.synced_hard_state.acknowledged_index < local.acknowledged_index)
         await self._disk.save_snapshot(snapshot, keep_later_entries=True)
 
     async def replace_log(self, snapshot: Snapshot) -> None:
@@ -145,8 +148,8 @@ class LogWriter:
         self._is_replacing_log = True
         await self._write_finished.wait_until(lambda: not self._is_writing)
 
-    async def _sync_log(self) -> None:
-        if self._node.needs_write():
+    async def _sync_log(self, is_forced: bool = False) -> None:
+        if is_forced or self._node.needs_write():
             # A write in progress may lack the latest entries.
             self._awaited_count = self._finished_count + (2 if self._is_writing else 1)
             self.start_write()

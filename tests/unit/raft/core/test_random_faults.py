@@ -4,6 +4,7 @@ from tests.support.raft.fuzzer import (
     BarrierFuzzer,
     ClockFuzzer,
     ConfirmationFuzzer,
+    DiscardFuzzer,
     Fuzzer,
     RotatingFuzzer,
     SnapshotFuzzer,
@@ -47,6 +48,10 @@ def test_truthfully_confirmed_majorities_lose_no_committed_entry():
 
 def test_deferrable_entries_commit_no_write_on_two_disks():
     assert run_live_seeds(range(0, 60, 4), BarrierFuzzer)["commits"] > 100  # Seeds with 3 voters.
+
+
+def test_discarded_copies_lose_no_acknowledged_entry():
+    assert run_live_seeds(range(1, 40, 2), DiscardFuzzer)["discarded_copies"] > 10
 
 
 def test_faulty_clocks_cause_no_stale_lease():

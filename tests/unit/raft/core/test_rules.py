@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 
 from tests.unit.raft.core import test_deadlines as deadlines
+from tests.unit.raft.core import test_discarded_copies as discarded_copies
 from tests.unit.raft.core import test_elections as elections
 from tests.unit.raft.core import test_forks as forks
 from tests.unit.raft.core import test_leases as leases
@@ -85,6 +86,14 @@ MUTATIONS = {
         elections.test_voter_votes_once_per_term_even_across_a_restart,
     ),
     "is_candidate_current": (allow_all, elections.test_voter_without_a_committed_entry_cannot_win),
+    "get_promised_position": (
+        lambda position, _: position,
+        discarded_copies.test_emptied_voter_does_not_elect_a_log_that_it_had_outgrown,
+    ),
+    "is_copy_superseded": (
+        allow_all,
+        discarded_copies.test_copy_is_kept_while_it_is_the_third_of_an_acknowledged_entry,
+    ),
     "get_inherited_lease_expiry": (
         lambda _: 0.0,
         partial(leases.test_new_leader_honours_the_lease_of_the_deposed_leader, is_one_host=True),

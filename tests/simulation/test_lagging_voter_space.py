@@ -1,0 +1,133 @@
+"""A group needs a lagging voter for its majority, and that has no room for a second copy."""
+
+import asyncio
+import math
+
+import pytest
+
+from tests.support.segment_files import use_small_segments
+from tests.support.simulation.disk_steps import cut_power, start_nodes
+from tests.support.simulation.election_operator import wait_for_election
+from tests.support.simulation.recovery_harness import get_keys, sort_leader_last
+from topicring.raft.driver.snapshots import SnapshotManager
+
+OUTAGE_DURATION = 60.0
+
+
+@pytest.fixture(autouse=True)
+def keep_merge_reserve_small():
+    with use_small_segments():
+        yield
+
+
+async def replace_rows(harness, node):
+    """A snapshot then shares no file with an older copy."""
+    assert await harness.client.send_write(harness.client.create_deletion(get_keys(node), "alpha"))
+    await harness.register_rows(1000)
+
+
+async def stop_voters_after_checkpoint(lagging, others):
+    """A restart frees the old logs, so `lagging` will need a snapshot, which fits only alone."""
+    await asyncio.sleep(1)
+    for node in others:
+        await node.process.run(node.replica.log.request_checkpoint())
+    size = others[0].replica.machine.estimate_size()
+    lagging.drive.max_bytes = max(size.required_disk_bytes, lagging.drive.image.count_bytes())
+    lagging.drive.max_bytes += size.snapshot_bytes // 4
+    for node in others:
+        node.kill()
+
+
+async def stop_voters(harness):
+    """Return the stopped voters and their keys. The first voter lacks the last 2 writes."""
+    [nodes] = await harness.start_groups(1)
+    lagging, *others = nodes = sort_leader_last(nodes)
+    await harness.register_rows(1000)
+    await harness.wait_until_stable()
+    await lagging.process.run(lagging.replica.log.request_checkpoint())
+    await lagging.stop()
+    await replace_rows(harness, others[-1])
+    await asyncio.sleep(1)
+    expected_keys = get_keys(others[-1])
+    await stop_voters_after_checkpoint(lagging, others)
+    return nodes, expected_keys
+
+
+async def wait_for_discard(harness, lagging):
+    await harness.wait_until(lambda: lagging.replica and lagging.replica.log.cannot_hold_copy)
+    await harness.wait_until(lambda: lagging.replica and not lagging.replica.log.last_index, 0.001)
+
+
+async def check_range(harness, lagging, expected_keys, stopped=()):
+    await harness.wait_until(lambda: lagging.is_ready)
+    assert get_keys(lagging) == expected_keys
+    assert not lagging.drive.image.quarantined
+    lagging.drive.max_bytes = math.inf
+    start_nodes(stopped)
+    await harness.check_nothing_is_lost()
+
+
+def test_range_resumes_while_two_voters_are_down(harness):
+    @harness.run_test
+    async def run_steps():
+        nodes, expected_keys = await stop_voters(harness)
+        start_nodes(nodes[:3])
+        await asyncio.gather(
+            wait_for_discard(harness, nodes[0]), wait_for_election(harness.exchange, nodes[1])
+        )
+        await check_range(harness, nodes[0], expected_keys, nodes[3:])
+
+
+@pytest.mark.parametrize("lost_disk_count", [1, 2])
+def test_range_resumes_after_a_power_cut_with_lost_disks(harness, lost_disk_count):
+    @harness.run_test
+    async def run_steps():
+        (lagging, *others), expected_keys = await stop_voters(harness)
+        cut_power(others)
+        for node in others[:lost_disk_count]:
+            node.drive.wipe()
+        start_nodes([lagging, *others])
+        await wait_for_discard(harness, lagging)
+        await check_range(harness, lagging, expected_keys)
+
+
+def test_emptied_voter_completes_a_confirmed_majority_after_a_power_cut(harness, monkeypatch):
+    @harness.run_test
+    async def run_steps():
+        nodes, expected_keys = await stop_voters(harness)
+        cut_power(nodes)
+        start_nodes(nodes[:3])
+        election = asyncio.ensure_future(wait_for_election(harness.exchange, nodes[1]))
+        await wait_for_discard(harness, nodes[0])
+        with monkeypatch.context() as patch:
+            patch.setattr(SnapshotManager, "_needs_download", lambda _: False)
+            await asyncio.sleep(OUTAGE_DURATION)
+            cut_power(nodes[:3])
+        assert not nodes[0].drive.image.replica.snapshot.point.index
+        start_nodes(nodes[:3])
+        await election
+        await check_range(harness, nodes[0], expected_keys, nodes[3:])
+
+
+def test_copy_with_the_keys_of_a_lost_group_is_not_discarded(harness):
+    @harness.run_test
+    async def run_steps():
+        source, target = await harness.start_groups(2)
+        await harness.register_rows(2000)
+        await harness.wait_until_stable()
+        lagging, *others = sort_leader_last(source)
+        old_keys = get_keys(lagging)
+        await lagging.process.run(lagging.replica.log.request_checkpoint())
+        await lagging.stop()
+        harness.request_handoff(others, target)
+        await harness.wait_until(lambda: len(get_keys(others[0])) < len(old_keys))
+        await asyncio.sleep(2)
+        await replace_rows(harness, others[-1])
+        harness.destroy_nodes(target)
+        await stop_voters_after_checkpoint(lagging, others)
+        start_nodes([lagging, *others[:2]])
+        election = asyncio.ensure_future(wait_for_election(harness.exchange, others[0]))
+        await asyncio.sleep(OUTAGE_DURATION)
+        election.cancel()
+        assert lagging.replica.log.can_discard_copy
+        assert get_keys(lagging) == old_keys
