@@ -19,6 +19,7 @@ _DEFAULTS = {
     "region-cut": {"group_count": 8, "hosts_per_region": 8, "link_weight": 8.0, "fault": 30.0},
     "bulk-load": {"group_count": 8, "hosts_per_region": 8},
     "overload": {"region_count": 1, "fault": 10.0},
+    "crowd": {"region_count": 1, "group_count": 32, "profile": "embedding", "fault": 20.0},
 }
 
 
@@ -43,6 +44,7 @@ def run_experiment(name, seed=0, log_stream=None, **options):
 @click.option("--groups", "group_count", type=click.IntRange(1), help="Of 5 peers in each region.")
 @click.option("--hosts", "hosts_per_region", type=click.IntRange(5), help="In each region.")
 @click.option("--rows", "rows_per_range", type=click.IntRange(100), help="In each range.")
+@click.option("--profile", type=click.Choice(["topics", "embedding"]), help="Of the vectors.")
 @click.option("--max-slowdown", type=click.FloatRange(1), help="Of the slowest host's CPU.")
 @click.option("--link-weight", type=click.FloatRange(0), help="Multiplies a handshake's cost.")
 @click.option("--idle", type=_SECONDS, help="Virtual seconds before the load starts.")

@@ -22,6 +22,8 @@ from topicring.model.ring import COPY_COUNT, VOTER_COUNT
 _STARVED_CPU_SHARE = 0.02
 _RAMP_FACTOR = 1.25
 _RAMP_STEP_DURATION = 4.0
+_CROWD_FACTORS = 1, 1.5, 2, 3
+_FAILOVER_TIMEOUT = 0.25
 _GROWTH_TIMEOUT = 300.0
 _LOAD_BATCH_ROWS = 500
 _LOAD_CONCURRENCY = 16
@@ -74,6 +76,15 @@ async def run_overload(exchange, layout, durations):
     return "\n".join(lines)
 
 
+async def run_crowd(exchange, layout, durations):
+    """Raise the query rate in steps. Clients resend a late query, as those of `bench` can."""
+    traffic, recorder = await _start_traffic(exchange, layout, durations)
+    traffic.failover_timeout = _FAILOVER_TIMEOUT
+    for traffic.load_factor in _CROWD_FACTORS:
+        await recorder.record_phase(f"{traffic.load_factor} times", durations.fault)
+    return await _finish_traffic(traffic, recorder)
+
+
 async def run_founding(exchange, layout, durations):
     """Found the ring on one host, and let all other peers join through it at once."""
     recorder = Recorder(exchange, layout)
@@ -86,8 +97,9 @@ async def run_bulk_load(exchange, layout, durations):
     await restore_balanced_ring(exchange, layout, is_empty=True)
     recorder = Recorder(exchange, layout)
     await recorder.record_phase("idle", durations.idle)
-    traffic, scheduler = Traffic(exchange), exchange.scheduler
-    rows = generate_rows(exchange.manifest, layout.group_count * layout.rows_per_range, 0)
+    traffic, scheduler = Traffic(exchange, layout.profile), exchange.scheduler
+    row_count = layout.group_count * layout.rows_per_range
+    rows = generate_rows(exchange.manifest, layout.profile, row_count, 0)
     starts = iter(range(0, len(rows), _LOAD_BATCH_ROWS))
     progress_times, loaded_counts, peaks = [scheduler.now], [], collections.Counter()
 
@@ -168,7 +180,7 @@ def _exclude_host(exchange, traffic):
 async def _start_traffic(exchange, layout, durations):
     # The weight would only prolong the first opening of the links.
     await restore_balanced_ring(exchange, replace(layout, link_weight=1.0))
-    traffic, recorder = Traffic(exchange), Recorder(exchange, layout)
+    traffic, recorder = Traffic(exchange, layout.profile), Recorder(exchange, layout)
     await recorder.record_phase("idle", durations.idle)
     for index, host in enumerate(exchange.hosts):
         host.processor.costs = layout.build_costs(host_index=index)
@@ -222,6 +234,7 @@ EXPERIMENTS = {
     "silent-host": functools.partial(run_fault, _silence_host),
     "region-cut": functools.partial(run_fault, _cut_region),
     "overload": run_overload,
+    "crowd": run_crowd,
     "founding": run_founding,
     "bulk-load": run_bulk_load,
 }

@@ -55,8 +55,8 @@ class Recorder:
     def format_table(self, queries=(), writes=()):
         regions = sorted({host.region for host in self._exchange.hosts})
         header = ["phase", "time", "queries/s", "p99 ms by region", "miss % by region", "in time %"]
-        header += ["2nd round %", "contacted", "write p99, max ms", "handshakes", "links mean, max"]
-        rows = [[*header, "cores"]]
+        header += ["resent %", "2nd round %", "contacted", "write p99, max ms", "handshakes"]
+        rows = [[*header, "links mean, max", "cores"]]
         for window in self.windows:
             row = [window.phase, f"{window.start_time - self.windows[0].start_time:.0f}"]
             row += _format_queries(window, window.select_samples(queries), regions)
@@ -82,7 +82,7 @@ def count_timely_answers(samples):
 def _format_queries(window, samples, regions):
     """A percentile is that of the complete answers."""
     if not samples:
-        return 6 * ["-"]
+        return 7 * ["-"]
     by_region = [[sample for sample in samples if sample.region == region] for region in regions]
     answers = [sample for sample in samples if sample.miss is None]
     percentiles = [
@@ -96,6 +96,7 @@ def _format_queries(window, samples, regions):
             _format_mean([100 * bool(s.miss) for s in samples]).rjust(5) for samples in by_region
         ),
         f"{100 * count_timely_answers(samples) / len(samples):.1f}",
+        _format_mean([100 * bool(sample.resend_count) for sample in samples]),
         _format_mean([100 * (sample.round_count > 1) for sample in answers]),
         _format_mean([sample.contacted_count for sample in answers]),
     ]

@@ -40,6 +40,7 @@ class Layout:
     group_count: int = 16
     hosts_per_region: int = 16
     rows_per_range: int = 4000
+    profile: str = "topics"
     max_slowdown: float = 1.0  # Of a host's CPU. A quarter of the hosts are slower than 1.
     link_weight: float = 1.0  # The handshakes for which each simulated one is charged.
 
@@ -101,9 +102,9 @@ def create_node(exchange, host):
     return node
 
 
-def generate_rows(manifest, row_count, seed, first_index=0):
+def generate_rows(manifest, profile, row_count, seed, first_index=0):
     sources = [format_source(first_index + index) for index in range(row_count)]
-    return build_batch(manifest, PUBLISHER, generate_vectors("topics", row_count, seed), sources)
+    return build_batch(manifest, PUBLISHER, generate_vectors(profile, row_count, seed), sources)
 
 
 async def restore_balanced_ring(exchange, layout, is_empty=False):
@@ -116,14 +117,14 @@ async def restore_balanced_ring(exchange, layout, is_empty=False):
     # With another count, the balancer would first merge or split ranges.
     range_count = compute_range_count(exchange.manifest, layout.peer_count)
     size = layout.rows_per_range
-    rows = generate_rows(exchange.manifest, range_count * size, rng.getrandbits(32))
+    rows = generate_rows(exchange.manifest, layout.profile, range_count * size, rng.getrandbits(32))
     rows = rows.take(np.array(sorted(range(len(rows)), key=rows.get_key)))
     starts = [rows.get_key(index) for index in range(size, len(rows), size)]
     boundaries = itertools.pairwise([KEY_SPACE_START, *starts, KEY_SPACE_END])
     intervals = (
         divide_key_space(range_count) if is_empty else itertools.starmap(Interval, boundaries)
     )
-    ring_id, host_cycles = generate_id(rng), [itertools.cycle(host) for host in hosts]
+    ring_id, host_cycles = generate_id(rng), [_cycle_shuffled(host, rng) for host in hosts]
     for index, interval in enumerate(intervals):
         member_count = (layout.peer_count + index) // range_count
         region_indices = ((index + offset) % len(hosts) for offset in range(member_count))
@@ -133,3 +134,9 @@ async def restore_balanced_ring(exchange, layout, is_empty=False):
     for node in exchange.nodes.values():
         node.start()
     await exchange.wait_until_converged()
+
+
+def _cycle_shuffled(hosts, rng):
+    """In a fixed order, the slow hosts would all share the same groups."""
+    while True:
+        yield from rng.sample(hosts, len(hosts))

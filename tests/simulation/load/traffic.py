@@ -27,6 +27,7 @@ _PEAK_WRITE_RATE = 500 / FULL_PEER_COUNT
 _RESULT_COUNT = 20
 _CHUNK_ROWS = 1000
 _RETRY_DELAY = 0.2
+_MAX_RESEND_COUNT = 2
 _BODY_BYTES_PER_ROW = 300
 _FIRST_SOURCE_INDEX = 10**9
 
@@ -39,15 +40,18 @@ class Sample:
     miss: str | None = "pending"  # "partial", or the name of the error.
     round_count: int = 0
     contacted_count: int = 0
+    resend_count: int = 0
 
 
 class Traffic:
-    def __init__(self, exchange):
+    def __init__(self, exchange, profile):
         self.queries, self.writes = [], []
         self.load_factor = 1.0  # Of the peak query rate. The write rate is constant.
         self.excluded_hosts = set()  # No client enters there.
         self.isolated_region = None  # The report omits its writes.
+        self.failover_timeout = None  # A query then goes to another peer, at most twice.
         self._exchange = exchange
+        self._profile = profile
         self._scheduler = exchange.scheduler
         self._rng = exchange.scheduler.create_rng("traffic")
         self._nodes = list(exchange.nodes.values())
@@ -66,7 +70,7 @@ class Traffic:
 
     async def _generate_queries(self):
         while True:
-            for vector in generate_vectors("topics", _CHUNK_ROWS, self._rng.getrandbits(32)):
+            for vector in generate_vectors(self._profile, _CHUNK_ROWS, self._rng.getrandbits(32)):
                 rate = self.load_factor * _PEAK_QUERY_RATE * len(self._nodes)
                 await asyncio.sleep(self._rng.expovariate(rate))
                 self._scheduler.driver.spawn(self._send_query(vector))
@@ -77,7 +81,9 @@ class Traffic:
         rate = _PEAK_WRITE_RATE * len(self._nodes)
         for first_index in itertools.count(_FIRST_SOURCE_INDEX, _CHUNK_ROWS):
             seed = self._rng.getrandbits(32)
-            rows = generate_rows(self._exchange.manifest, _CHUNK_ROWS, seed, first_index)
+            rows = generate_rows(
+                self._exchange.manifest, self._profile, _CHUNK_ROWS, seed, first_index
+            )
             for index in range(len(rows)):
                 await asyncio.sleep(self._rng.expovariate(rate))
                 spawn(self.register_rows(rows.slice(index, index + 1)))
@@ -91,9 +97,14 @@ class Traffic:
         node = self._choose_node()
         sample = Sample(self._scheduler.now, node.host.region)
         self.queries.append(sample)
-        answer = await self._call_peer(
-            node, lambda coordinator: coordinator.query(query, QUERY_TIMEOUT)
-        )
+        while True:
+            reply = self._call_peer(node, lambda target: target.query(query, QUERY_TIMEOUT))
+            may_resend = self.failover_timeout and sample.resend_count < _MAX_RESEND_COUNT
+            timeout = self.failover_timeout * (sample.resend_count + 1) if may_resend else None
+            if timeout is None or (await asyncio.wait([reply], timeout=timeout))[0]:
+                break
+            sample.resend_count, node = sample.resend_count + 1, self._choose_node()
+        answer = await reply
         sample.latency = self._scheduler.now - sample.start_time
         if isinstance(answer, Exception):
             sample.miss = type(answer).__name__
@@ -118,8 +129,8 @@ class Traffic:
             await asyncio.sleep(_RETRY_DELAY)
         sample.latency, sample.miss = self._scheduler.now - sample.start_time, None
 
-    async def _call_peer(self, node, send, body_bytes=None):
-        """Return the reply or the error, after the network's delay and the peer's queue."""
+    def _call_peer(self, node, send, body_bytes=None):
+        """Return a future of the reply or the error, after the network's delay and the peer's queue."""
         scheduler, process = self._scheduler, node.process
         reply = scheduler.driver.create_future()
 
@@ -137,7 +148,7 @@ class Traffic:
             process.spawn(serve_and_reply())
 
         scheduler.deliver_at(scheduler.now + LOCAL_ROUND_TRIP / 2, process, accept_request)
-        return await reply
+        return reply
 
     def _choose_node(self):
         nodes = iter(functools.partial(self._rng.choice, self._nodes), None)
