@@ -45,6 +45,7 @@ class FakeCoordinator:
     def __init__(self, runtime, dimensions):
         self.admission = Admission(runtime, OverloadMonitor(runtime))
         self.retry_budget = RetryBudget(0.0)
+        self.delegated_count = 0
         self.dimensions = dimensions
         self.rows = {}
         self.missing = []

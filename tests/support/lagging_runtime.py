@@ -11,11 +11,14 @@ from topicring.runtime.overload import (
 
 class LaggingRuntime:
     def __init__(self):
-        self.offset = 0.0
+        self.offset = self.busy_share = 0.0
         self.monitor = OverloadMonitor(self)
 
     def get_time(self):
         return asyncio.get_running_loop().time() + self.offset
+
+    def get_host_busy_time(self):
+        return self.busy_share * self.get_time()
 
     async def add_sample(self, lag, is_serving=False):
         """Return the resulting shed level. The loop is either serving requests or stalled."""

@@ -33,6 +33,7 @@ MIN_SCAN_HEDGE_DELAY = 0.2
 MIN_FILTERED_SEARCH_HEDGE_DELAY = 0.06
 MIN_BACKOFF = 0.01
 MAX_BACKOFF = 0.32
+PEER_COUNT_WEIGHT = 0.125
 REFRESH_TIMEOUT = 1.0
 # A refresh compares digests with four peers, and finds nothing while a range is really down.
 REFRESH_BURST = 16
@@ -68,6 +69,7 @@ class CoordinatorContext:
         # By group: each relayed write postpones this time, which otherwise follows the clock.
         self.relay_horizons: dict[GroupId, float] = {}
         self.clock_sources = ClockSourcePool(runtime, endpoint, read_clock)
+        self.mean_peer_count = 0.0  # Of the last few queries.
         self.radius_predictor = RadiusPredictor()
         self.replicas = ReplicaSelector(endpoint, self.topology, self.range_map)
         self.landmarks = LandmarkCache(
@@ -93,6 +95,9 @@ class CoordinatorContext:
             self._partition = build_partition(self.manifest, ranges, self._partition)
             self._layout_version = self.range_map.layout_version
         return self._partition
+
+    def record_peer_count(self, peer_count: int) -> None:
+        self.mean_peer_count += PEER_COUNT_WEIGHT * (peer_count - self.mean_peer_count)
 
     def start_refresh(self, interval: Interval) -> asyncio.Task[None]:
         """Ask other peers who holds `interval`. Concurrent requests share the returned task."""

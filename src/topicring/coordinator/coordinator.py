@@ -3,14 +3,19 @@
 import functools
 from collections import Counter
 from collections.abc import Callable, Sequence
-from typing import Any
 
 from topicring.coordinator.batch_search import BatchSearch
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import build_partition
+from topicring.coordinator.delegation import (
+    DELEGATE_QUERY,
+    DelegatedQuery,
+    choose_delegate,
+    serve_delegated_query,
+)
 from topicring.coordinator.deletions import check_deletions
 from topicring.coordinator.fair_queue import Flow, Ticket
-from topicring.coordinator.fanout import Fanout, run_read
+from topicring.coordinator.fanout import RunningRead, run_read
 from topicring.coordinator.filtered_search import FilteredSearchPlan, SlotClaim
 from topicring.coordinator.leases import ReadClock
 from topicring.coordinator.metadata_limit import check_metadata_sizes, get_metadata_limit
@@ -68,6 +73,8 @@ class Coordinator:
         self.clock_sources = self._context.clock_sources
         self.landmarks = self._context.landmarks
         self.topology = self._context.topology
+        self.delegated_count = 0
+        endpoint.register(DELEGATE_QUERY, functools.partial(serve_delegated_query, self._context))
 
     def start(self) -> None:
         context = self._context
@@ -79,12 +86,15 @@ class Coordinator:
 
     def start_query(
         self, query: ClientQuery, timeout: float, ticket: Ticket | None, callback: AnswerCallback
-    ) -> Fanout[Any, Any]:
+    ) -> RunningRead:
         """Like `query`, without a task or a future. See `Fanout.start` for `callback`."""
         context = self._context
         if query.filter or query.is_distinct or query.after or query.facets:
             claim = SlotClaim(context, ticket.flow if ticket else Flow(), timeout)
             return FilteredSearchPlan(context, query, claim).start(timeout, callback)
+        if context.overload.lag_level and (delegate := choose_delegate(context, query, timeout)):
+            self.delegated_count += 1
+            return DelegatedQuery(context, query, delegate, timeout).start(callback)
         return create_plan(context, query).start(timeout, callback)
 
     async def query(

@@ -16,7 +16,7 @@ import msgspec
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.failover import Failover, Subrequest
 from topicring.coordinator.leases import LeaseVerifier
-from topicring.coordinator.trace import trace_calls
+from topicring.coordinator.trace import TracedCall, trace_calls
 from topicring.curve.interval import Interval
 from topicring.model.clocks import LeaseMode
 from topicring.model.errors import OverloadedError, TopicringError
@@ -35,7 +35,7 @@ from topicring.protocol.replica_messages import (
     SelectReply,
     SelectRequest,
 )
-from topicring.routing.hedging import HedgeDelay
+from topicring.routing.hedging import MIN_BUSY_HEDGE_DELAY, HedgeDelay
 from topicring.transport.calls import PendingCall, resolve_future
 from topicring.transport.dispatch import encode_body
 from topicring.transport.link import Link
@@ -73,6 +73,15 @@ class ReadPlan(Protocol[Request, Reply]):
 
     def accept_reply(self, interval: Interval, reply: Reply) -> None:
         """Apply the reply to a request for `interval`, or raise ValueError and change nothing."""
+
+
+class RunningRead(Protocol):
+    @property
+    def attempts(self) -> Sequence[TracedCall]:
+        """The calls so far. Later ones are appended to the same sequence."""
+
+    def close(self) -> None:
+        """End the read without a call of its callback."""
 
 
 class Attempt(msgspec.Struct, gc=False):
@@ -188,7 +197,6 @@ class Fanout(Generic[Request, Reply]):
             self._arm_timer(now, now)
 
     def close(self) -> None:
-        """End the read without a call of its callback."""
         if self._callback is not None:
             self._callback = lambda _: None
             self._finish_read([])
@@ -231,7 +239,7 @@ class Fanout(Generic[Request, Reply]):
         else:
             batch = self._plan.select_batch(needed, True)
         context, round_number = self._context, self.round_count + 1
-        stall_time, retry_time = now + self._stall_delay, now + self._hedge_delay.seconds
+        stall_time, retry_time = now + self._stall_delay, now + self._get_hedge_delay()
         reports, failed_groups = context.overload.reports, context.breakers.entries
         if reports and self.on_refusal is None:
             self._ensure_failover().admit_batch(batch, now)
@@ -257,6 +265,10 @@ class Fanout(Generic[Request, Reply]):
             self._arm_timer(now, self._find_wake_time(now))
         else:
             self._arm_timer(now, retry_time if retry_time < stall_time else stall_time)
+
+    def _get_hedge_delay(self) -> float:
+        delay = self._hedge_delay.seconds
+        return max(delay, MIN_BUSY_HEDGE_DELAY) if self._context.overload.lag_level else delay
 
     def _update_subrequests(self, needed: list[Interval], now: float) -> list[Interval]:
         """Drop those that are not `needed`, and retry the due ones. Return the other intervals."""
@@ -305,7 +317,7 @@ class Fanout(Generic[Request, Reply]):
             record, peer = choice
             for name in subrequest.pending_names:
                 self._context.endpoint.report_late_call(name)
-            delay = self._hedge_delay.seconds
+            delay = self._get_hedge_delay()
             if not self._context.replicas.is_direct(peer):
                 delay += self._context.endpoint.get_round_trip(peer) or delay
             subrequest.retry_time = now + delay * 2 ** len(subrequest.pending_names)
@@ -460,10 +472,10 @@ class Fanout(Generic[Request, Reply]):
 
 
 async def run_read(
-    start_read: Callable[[Callable[[Result | Exception], None]], Fanout[Any, Any]],
+    start_read: Callable[[Callable[[Result | Exception], None]], RunningRead],
 ) -> Result:
     """Wait for the read that `start_read(callback)` starts. Cancellation closes it."""
     future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
-    with contextlib.closing(start_read(lambda outcome: resolve_future(future, outcome))) as fanout:
-        trace_calls(fanout.attempts)
+    with contextlib.closing(start_read(lambda outcome: resolve_future(future, outcome))) as read:
+        trace_calls(read.attempts)
         return await future

@@ -16,7 +16,6 @@ from topicring.protocol.replica_messages import GET_LANDMARKS
 from topicring.replica.reads.landmarks import MIN_AGE, CachedLandmarks
 from topicring.routing.replicas import ReplicaSelector
 from topicring.runtime.environment import Runtime
-from topicring.runtime.lag import HostLoadMeter
 from topicring.runtime.tasks import run_concurrently
 from topicring.transport.endpoint import Endpoint
 
@@ -25,7 +24,6 @@ MIN_ROUND_TRIP = 0.008
 # A predicted query costs up to twice the CPU and disk reads. Between these busy shares of the host,
 # ever fewer queries are predicted. See journal/cold-payloads.md.
 SHORTAGE_BUSY_SHARES = 0.5, 0.75
-HOST_LOAD_PERIOD = 2.0
 MAX_LOCAL_ROUND_TRIP = 0.001
 ASSUMED_REMOTE_ROUND_TRIP = 0.02
 CHECK_DELAY = 5.0
@@ -60,7 +58,6 @@ class LandmarkCache:
         self._is_cosine = manifest.metric == "cosine"
         self._range_map = range_map
         self._selector = selector
-        self._host_load = HostLoadMeter(runtime, HOST_LOAD_PERIOD)
         self._check_time = self._query_time = -math.inf
         self._ring_size = 0, 0, 0  # Ranges, members and rows, at the last check.
         self._is_check_due = True
@@ -80,8 +77,8 @@ class LandmarkCache:
         if self._mode == "always":
             return True
         limit = self._runtime.rng.uniform(*SHORTAGE_BUSY_SHARES)
-        has_spare_capacity = self._endpoint.overload.has_spare_capacity()
-        return has_spare_capacity and self._host_load.get_busy_share(now) < limit
+        overload = self._endpoint.overload
+        return overload.has_spare_capacity() and overload.host_load.get_busy_share(now) < limit
 
     def estimate_radius(self, vector: bytes, home: Interval) -> float:
         """Return the radius that few top-20 queries at `vector` exceed; infinite if unknown."""

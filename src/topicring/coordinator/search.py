@@ -187,6 +187,7 @@ class SearchPlan(Coverage):
                 callback(error)
                 return
         peer_count = len(fanout.contacted_names)
+        self._context.record_peer_count(peer_count)
         attempts = fanout.attempts if self.query.is_explained else ()
         callback(self.build_answer(not outcome, peer_count, fanout.round_count, attempts))
 

@@ -13,6 +13,8 @@ HEDGE_FACTOR = 1.25
 # spread is the distance from the first quartile to the median, which a slow minority leaves alone.
 SPREAD_FACTOR = 6.0
 MAX_HEDGE_FACTOR = 4.0
+# On a busy host, a burst of other work delays all calls at once, and hedges would prolong it.
+MIN_BUSY_HEDGE_DELAY = 0.06
 MEDIAN_WINDOW = 64
 UPDATE_INTERVAL = 16
 

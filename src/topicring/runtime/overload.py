@@ -3,14 +3,17 @@
 A peer derives its level from the lag of its own event loop, and reports it in every reply. Lag
 rises when the process is saturated and when it waits for a core, but not with network latency or
 with the failure of another peer. A peer that lags without shedding reports a *lag level* instead,
-by which coordinators steer their calls to other hosts. See coordinator/README.md.
+by which coordinators steer their calls to other hosts. A busy host has one too, because Linux may
+wake a process on time and then give it only a small share of a core. See coordinator/README.md.
 """
 
 import asyncio
+import bisect
 import math
 
 from topicring.model.errors import OverloadedError
 from topicring.runtime.environment import Runtime
+from topicring.runtime.lag import HostLoadMeter
 
 # Levels fit the byte that a reply's header has for them. No peer reaches this one.
 LEVEL_COUNT = 256
@@ -43,6 +46,9 @@ REPORT_DOUBLING_TIME = 1.0
 # Release 0.5 takes them for shed levels, of at most 2%.
 MIN_REPORTED_LAG = 0.003
 MAX_LAG_LEVEL = 5
+# The lag level is at least 1, and then 2, from these busy shares of the host.
+LAG_LEVEL_BUSY_SHARES = 0.75, 0.875
+HOST_LOAD_PERIOD = 2.0
 # A coordinator hears from one host only every few seconds, so it forgets one level in this time.
 LAG_LEVEL_LIFETIME = 15.0
 
@@ -51,6 +57,9 @@ class OverloadMonitor:
     def __init__(self, runtime: Runtime) -> None:
         self.shed_level = 0  # For the reads that enter at this peer.
         self.reported_level = 0  # For the reads that other peers send to it.
+        self.lag_level = 0  # As of the last sample.
+        self.has_remote_peers = False  # Whether any link has led to another host.
+        self.host_load = HostLoadMeter(runtime, HOST_LOAD_PERIOD)
         # The nonzero levels of other peers by name, each with its time of receipt.
         self.reports: dict[str, tuple[int, float]] = {}
         # By remote host, the time at which the last lag level is forgotten.
@@ -86,6 +95,9 @@ class OverloadMonitor:
     def is_lag_severe(self) -> bool:
         """One stall is not enough, however long it lasts."""
         return self._late_duration > MAX_SAMPLE_DURATION and self.loop_lag > SEVERE_LAG
+
+    def is_lag_level_current(self) -> bool:
+        return self._runtime.get_time() < self._sample_time + LAG_LEVEL_LIFETIME
 
     def count_request(self) -> None:
         self._request_count += 1
@@ -180,6 +192,11 @@ class OverloadMonitor:
             share = compute_admitted_share(self._persistent_lag, self.recent_lag)
         self.shed_level = compute_level(share)
         lag_level = int(self._persistent_lag / MIN_REPORTED_LAG).bit_length()
+        # Many peers may share one host, so they read its counters only once it seems to be busy.
+        if self.has_remote_peers or self.lag_level or lag > MIN_REPORTED_LAG:
+            busy_share = self.host_load.get_busy_share(now)
+            lag_level = max(lag_level, bisect.bisect(LAG_LEVEL_BUSY_SHARES, busy_share))
+        self.lag_level = lag_level
         self.reported_level = max(compute_level(REPORTED_SHARE_FACTOR * share), lag_level)
 
 

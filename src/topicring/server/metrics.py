@@ -235,10 +235,12 @@ class Metrics:
             faults.add_metric([cause], 1)
         yield faults
         yield from self._collect_traffic()
+        delegated_count = self._peer.coordinator.delegated_count
         hedge_count = self._peer.coordinator.retry_budget.admitted_count
         for name, description, value in (
             ("searches", "Searches of this peer's range.", status.search_count),
             ("hedges", "Hedges and retries that the budget admitted.", hedge_count),
+            ("delegated_queries", "Queries that this peer passed to a partner.", delegated_count),
             ("handoffs", "Handoffs that this peer led as their source.", status.handoff_count),
             ("handoff_rows", "Descriptors moved in those handoffs.", status.handoff_row_count),
         ):

@@ -130,6 +130,7 @@ class Link:
         self._dispatcher = owner.dispatcher
         self._overload = owner.overload
         self._remote_host = None if peer.host == owner.local.host else peer.host
+        self._overload.has_remote_peers |= self._remote_host is not None
         self._connection = connection
         self.health = health
         self._get_time = owner.runtime.get_time

@@ -130,7 +130,7 @@ class Traffic:
         sample.latency, sample.miss = self._scheduler.now - sample.start_time, None
 
     def _call_peer(self, node, send, body_bytes=None):
-        """Return a future of the reply or the error, after the network's delay and the peer's queue."""
+        """Return a future of the reply or the error, which includes all delays."""
         scheduler, process = self._scheduler, node.process
         reply = scheduler.driver.create_future()
 

@@ -165,6 +165,18 @@ async def test_shedding_entry_peer_sends_no_hedges():
     assert answer.peers_contacted == 1
 
 
+@pytest.mark.parametrize(
+    ("lag_level", "delay", "is_hedged"), [(0, 0.05, True), (1, 0.05, False), (1, 0.07, True)]
+)
+@run_in_virtual_time
+async def test_busy_host_postpones_a_hedge(lag_level, delay, is_hedged):
+    exchange = FakeExchange()
+    exchange.endpoint.delays.default_factory = lambda: delay
+    exchange.coordinator.admission.monitor.lag_level = lag_level
+    answer = await exchange.query(exchange.get_vector(3), 1, 2.0)
+    assert (answer.peers_contacted > 1) == is_hedged
+
+
 @pytest.mark.parametrize(("delay", "expected_count"), [(0.6, 1), (60.0, 2)])
 @run_in_virtual_time
 async def test_local_lag_postpones_a_failover(delay, expected_count, monkeypatch):

@@ -90,6 +90,19 @@ async def test_lower_lag_is_reported_as_a_lag_level(lag, expected_level):
     assert runtime.monitor.reported_level == expected_level
 
 
+@pytest.mark.parametrize(
+    ("busy_share", "late_lag", "expected_level"),
+    [(0.7, 0.004, 0), (0.8, 0.004, 1), (0.9, 0.004, 2), (0.9, 0.0, 0)],
+)
+@run_in_virtual_time
+async def test_busy_host_has_a_lag_level_after_a_late_sample(busy_share, late_lag, expected_level):
+    runtime = LaggingRuntime()
+    runtime.busy_share = busy_share
+    for lag in [late_lag, *[0.0] * 100] * 2:
+        await runtime.add_sample(lag)
+    assert runtime.monitor.reported_level == expected_level
+
+
 @simulate
 async def test_handshake_triggers_a_lag_sample(fabric, a, b):
     with mock.patch.object(a.endpoint.overload, "request_sample") as request_sample:

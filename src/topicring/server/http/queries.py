@@ -279,8 +279,8 @@ class QueryHandlers:
             query = ClientQuery(vector, request.k)
         else:
             query = _build_query(request, vector, _FilterCompiler().compile_filter(request.filter))
-        fanout = self._coordinator.start_query(query, call.get_timeout(), call.ticket, finish_query)
-        call.peer_calls = fanout.attempts
+        read = self._coordinator.start_query(query, call.get_timeout(), call.ticket, finish_query)
+        call.peer_calls = read.attempts
         return True
 
     async def _answer_query(self, call: RoutedRequest) -> Response:
