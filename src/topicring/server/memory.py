@@ -14,7 +14,8 @@ _RELEASE_POLL_INTERVAL = 0.01
 _MAX_RELEASE_POLLS = 200
 RELEASE_PERIOD = 10.0
 # A release takes over 1 ms. A heap that has not grown by this many pages gets one less often.
-MIN_NEW_PAGES = 256
+# The limit is above the faults that the reuse of released pages causes, or releases never pause.
+MIN_NEW_PAGES = (16 << 20) // mmap.PAGESIZE
 MAX_SKIPPED_RELEASES = 5  # Evicting deduplication records frees memory without any growth.
 # A closed replica is one large reference cycle, and full collections are rare. A running job or
 # call may still refer to it at the first collection.
