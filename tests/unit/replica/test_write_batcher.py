@@ -12,15 +12,15 @@ COMMIT_DURATION = 0.005
 
 
 class Recorder:
-    def __init__(self, period):
+    def __init__(self, period, min_duration=0.0):
         self.get_time = asyncio.get_running_loop().time
         self.batcher = WriteBatcher(self.get_time)
         self.append_times, self.delays = set(), []
-        self._period = period
+        self._limits = period, min_duration
 
     async def send_write(self, byte_count=1000):
         start_time = self.get_time()
-        if hold := self.batcher.hold_write(byte_count, self._period):
+        if hold := self.batcher.hold_write(byte_count, *self._limits):
             await hold
         self.append_times.add(round(self.get_time(), 4))
         self.delays.append(self.get_time() - start_time)
@@ -67,20 +67,31 @@ async def test_write_after_a_pause_does_not_wait():
     assert recorder.delays[-1] == 0
 
 
-@pytest.mark.parametrize(("min_silence", "expected_end"), [(0.0, 0.45), (1.0, 0.9)])
+@pytest.mark.parametrize(("min_duration", "expected_end"), [(0.0, 0.45), (1.0, 0.9)])
 @run_in_virtual_time
-async def test_hold_ends_after_a_pause_or_at_its_aligned_time(min_silence, expected_end):
+async def test_hold_ends_after_a_pause_or_at_its_aligned_time(min_duration, expected_end):
     get_time = asyncio.get_running_loop().time
     batcher, start_time = (
         WriteBatcher(get_time, lambda _: start_time + 0.9 - get_time()),
         get_time(),
     )
     for _ in range(6):
-        if not (hold := batcher.hold_write(1000, 1.0, min_silence)):
+        if not (hold := batcher.hold_write(1000, 1.0, min_duration)):
             batcher.finish_write()
         await asyncio.sleep(0.05)
     await hold
     assert get_time() - start_time == pytest.approx(expected_end, abs=0.005)
+
+
+@pytest.mark.parametrize("byte_count", [1000, FULL_BATCH_BYTES // 8])
+@pytest.mark.parametrize(("min_duration", "append_rates"), [(0.0, (3, 15)), (1.0, (0.9, 1.2))])
+@run_in_virtual_time
+async def test_full_hold_ends_only_after_its_min_duration(byte_count, min_duration, append_rates):
+    recorder = Recorder(1.0, min_duration)
+    start_time = recorder.get_time()
+    await recorder.run_open_loop(100, 3000, byte_count)
+    append_rate = len(recorder.append_times) / (recorder.get_time() - start_time)
+    assert append_rates[0] < append_rate < append_rates[1]
 
 
 @pytest.mark.parametrize(("writer_count", "max_slowdown"), [(1, 1.02), (4, 1.6), (64, 1.6)])

@@ -47,11 +47,11 @@ class WriteBatcher:
         self._last_period = 0.0  # Of the last hold.
 
     def hold_write(
-        self, byte_count: int, period: float, min_silence: float = 0.0
+        self, byte_count: int, period: float, min_duration: float = 0.0
     ) -> asyncio.Future[None] | None:
         """Return a future that completes within `period`, or None if the write should not wait.
 
-        A pause under `min_silence` does not end the hold. `finish_write` must follow.
+        Only `period` ends a hold before `min_duration`. `finish_write` must follow.
         """
         now = self._get_time()
         self._record_gap(now - self._gap_start, period)
@@ -61,7 +61,7 @@ class WriteBatcher:
         if self._held_bytes + byte_count >= FULL_BATCH_BYTES:
             if not self._waiters:
                 return None
-            period = 0.0
+            period = min(period, self._hold_start + min_duration - now)
         elif not self._waiters:
             if not self._should_begin_hold(period):
                 return None
@@ -73,8 +73,10 @@ class WriteBatcher:
         self._hold_start = min(self._hold_start, now)
         self._hold_end = min(self._hold_end, now + period)
         if len(self._waiters) == FULL_BATCH_COUNT:
-            self._hold_end = min(self._hold_end, self._hold_start + FULL_BATCH_PERIOD)
-        self._silence_end = now + max(MAX_SILENT_GAPS * self._mean_gap, min_silence)
+            full_end = self._hold_start + max(FULL_BATCH_PERIOD, min_duration)
+            self._hold_end = min(self._hold_end, full_end)
+        silence_end = now + MAX_SILENT_GAPS * self._mean_gap
+        self._silence_end = max(silence_end, self._hold_start + min_duration)
         self._arm_timer(now)
         return waiter
 

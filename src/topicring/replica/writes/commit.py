@@ -44,8 +44,9 @@ ELECTION_TIMEOUT = 1.0
 MAX_UNCOPIED_ROWS = 65_536
 # An append of small writes takes along the bulk writes that have been held for this share.
 MIN_PIGGYBACK_SHARE = 0.8
-# All ranges see the same pauses between bulk requests, so a hold that a pause ends wakes the whole
-# ring at once. Only a share of this many rows is worth that. See journal/write-batching.md.
+# All ranges see the same pauses and bursts of bulk requests, so a hold that those end wakes the
+# whole ring at once. Only a load, or a share of this many rows, is worth that.
+# See journal/write-batching.md.
 MIN_EFFICIENT_ROWS = 32
 
 
@@ -65,8 +66,8 @@ async def commit_write(
         return DeadlinePassed(wall_time)  # A coordinator that still waits corrects its offset.
     cost, is_bulk = compute_write_cost(write), request.batching_period > 0
     batcher = replica.bulk_batcher if is_bulk else replica.small_batcher
-    period, min_silence = _get_hold_limits(replica, write, is_bulk)
-    hold = batcher.hold_write(cost, min(period, request.timeout / 4), min_silence)
+    period, min_duration = _get_hold_limits(replica, write, is_bulk)
+    hold = batcher.hold_write(cost, min(period, request.timeout / 4), min_duration)
     try:
         if hold:
             await hold
@@ -161,15 +162,15 @@ async def _append_in_turn(
 
 
 def _get_hold_limits(replica: Replica, write: Write, is_bulk: bool) -> tuple[float, float]:
-    """Return the `period` and the `min_silence` of a write's hold."""
+    """Return the `period` and the `min_duration` of a write's hold."""
     member_count = len(replica.log.configuration.members)
     period = replica.batching_policy.get_small_period(member_count)
     if not is_bulk:
         return period, 0.0
     ring_period = BULK_BATCHING_PERIOD_PER_PEER * len(replica.range_map.routes) * member_count
     period = BULK_BATCHING_PERIOD if replica.is_serving_queries else max(period, ring_period)
-    min_silence = ring_period if write.row_count < MIN_EFFICIENT_ROWS else 0.0
-    return min(period, BULK_BATCHING_PERIOD), min_silence
+    may_end_early = write.row_count >= MIN_EFFICIENT_ROWS or replica.is_loading
+    return min(period, BULK_BATCHING_PERIOD), 0.0 if may_end_early else ring_period
 
 
 def _get_wall_time(context: ReplicaContext, replica: Replica) -> float:
