@@ -30,7 +30,7 @@ async def replay_sample(release, directory):
         await disk.close()
 
 
-@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 async def test_directory_replays_to_the_digests_of_its_release(release, tmp_path):
     assert await replay_sample(release, tmp_path) == read_recorded_digests(release)
 
