@@ -153,7 +153,8 @@ async def test_follower_applies_a_routine_write_once_a_reader_asks(cluster):
     await asyncio.sleep(0.05)
     assert cluster[2].log.applied_index < cluster[1].log.applied_index
     await cluster[2].process.run(request_commit_index())
-    await cluster.wait_until_converged(timeout=0.01)
+    last_index = cluster[1].log.last_index
+    await cluster.wait_until(lambda: cluster[2].log.applied_index == last_index, 0.01)
 
 
 @run_in_simulation
