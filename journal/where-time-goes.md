@@ -17,6 +17,23 @@ Each figure is from one run on shared virtual machines, whose speeds differ by a
 with 20, on the cores that were not stolen. A query: two round trips, one to the entry peer and one to the ranges, and 2 ms of CPU in sequence. The highest query rate: 0.5 ms of kernel and 0.2 of messages
 for each of 19 ranges, on those cores.
 
+## One region again: 1,000 peers on 100 two-core hosts (62d7b287)
+
+The same cluster and data as [the first run](#one-region-1000-peers-on-100-two-core-hosts-eeb13a0d), with Python 3.14 instead of 3.11. None of 1,764 checked answers was wrong. A peer took 336 MiB, and at most 755.
+
+| Phase | Took | Limit | Half; 90%; last | Peers' CPU; other CPU; stolen; disk; idle, % | Why the last were last |
+|---|---|---|---|---|---|
+| Founding | 59 s | 15 s | 41; 42; 59 s | | Groups split in turn. |
+| Load | 800 s: 312,000 rows/s | 69 s | The loaders: half at 702 s, the last at 800 s | 42; 17; 7; 1; 34 | A few entry hosts. The busiest had 32% stolen. |
+| Harvest load, 750 queries/s, two stages | p50 69 and 57 ms; p99 185 and 145 ms; no miss | 42 ms | | 19; 13; 8; 0; 60 | Hosts with up to 48% stolen |
+| The same, with a host destroyed | p50 62 ms; p99 232 ms; 0.004% missed | 42 ms | | 21; 13; 8; 0; 58 | Its 10 ranges had 5 voters again after 54 s. |
+| 1,500 queries/s | p50 68 ms; p99 229 ms; 0.01% missed | 42 ms | | 27; 16; 8; 0; 49 | |
+| A crowd of 2,500/s, resent after 250 ms | p50 119 ms; 9.9% missed | No miss | | 40; 24; 8; 0; 28 | 14% of the queries were resent. In episodes of 2 to 3 s, up to 96% were refused. |
+| The same, not resent, without churn, two stages | p50 88 and 78 ms; p99 295 and 268 ms; 0.12 and 0.07% missed | No miss | | | The harvest fell to 4,200 and 4,600 rows a second. |
+
+**A wrong guess.** We let the load generator resend a query after 250 ms, to cut the tail of starved entry hosts. Near capacity, that feeds back: a slow second causes resends, which slow the next.
+No client of ours resends so early, so the crowds of the two earlier runs were harder than a real one. The first bottleneck that remains is the starved entry host.
+
 ## Full size: 4,032 peers on 224 three-core hosts in four regions (2983935c)
 
 200 ranges in groups of 20, and 250M `embedding` rows with realistic metadata. Round trips are 20 ms in a region and 80 to 160 between regions. Each stage is 60 s of 500 writes and 5,000 harvested rows a second, and
@@ -84,3 +101,6 @@ The rehearsal hid that: it loaded 43,000 rows a second on a tenth of the hosts, 
 | All three, with churn: queries missed; answered in 300 ms, a second | 83%; 44 | 17%; 2,144 |
 | Harvested rows a second in that stage | 111 | 699 |
 | Leaders that handed over | 67 | 0 |
+
+With Python 3.14 at 62d7b287, the three parts took 15.0, 6.6 and 6.9 cores, and all together 25.0. Then 0.79% of the queries missed, the p99 was 688 ms, and the harvest got 4,307 rows a second.
+The mean load fitted, but its variance did not: three episodes of 4 to 6 s had all the misses, and between them the median was 4 ms with 8 idle cores.
