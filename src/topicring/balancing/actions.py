@@ -75,9 +75,8 @@ class Split:
 class Donate:
     target: RangeRecord
     member_count: int  # Learners to move to `target`.
-    region: str | None = None  # Of those learners, if it matters.
     for_voting: bool = False  # Only learners that are willing to vote.
-    names: frozenset[str] | None = None  # Only these learners, if capacities matter.
+    names: frozenset[str] | None = None  # Only these learners, if it matters.
 
 
 Action = Shift | Merge | Split | Donate

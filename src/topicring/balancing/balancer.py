@@ -32,6 +32,7 @@ from topicring.balancing.members import (
     choose_range,
     count_donors,
     find_placement_recipients,
+    list_spreading_learners,
     plan_donations,
 )
 from topicring.balancing.partners import PartnerFailures
@@ -271,7 +272,7 @@ class Balancer:
                 voter_count = voter_donations[donor, recipient]
                 names = _find_movable_names(view, index, recipient)
                 record, for_voting = view.records[recipient], voter_count > 0
-                yield Donate(record, voter_count or count, None, for_voting, names), delay
+                yield Donate(record, voter_count or count, for_voting, names), delay
                 if is_repair:
                     return
         is_stable = view.range_count >= limits.min_count and not self._is_ring_changing(view, now)
@@ -290,14 +291,7 @@ class Balancer:
             yield from propose_shift(view, index, *plan.shifts[index])
         elif view.live_counts[index] > quotas.for_load[index]:
             if not (plan.merge_targets or plan.has_splits or limits.spare_count):
-                for donor, recipient, region in plan_region_moves(view, quotas):
-                    if donor == index and self._can_donate_to(view.records[recipient], now):
-                        names = _find_movable_names(view, index, recipient)
-                        yield (
-                            Donate(view.records[recipient], 1, region, names=names),
-                            DONATION_DELAY,
-                        )
-                        break
+                yield from self._propose_region_move(view, quotas, index, now)
             yield from self._propose_placement(view, index, now)
         if plan.is_empty and not limits.is_loading and now >= sum(self._get_alignment_backoff(own)):
             self._alignment_probability = compute_alignment_probability(view, limits.handoff_budget)
@@ -342,6 +336,17 @@ class Balancer:
         is_expired = now > self._donated_at + STALL_TIMEOUT
         return is_expired or self._last_recipient != (target.group_id, target.version)
 
+    def _propose_region_move(
+        self, view: RingView, quotas: MemberQuotas, index: int, now: float
+    ) -> Proposals:
+        """The move must not worsen the spread, or `_propose_placement` would undo it."""
+        for donor, recipient, region in plan_region_moves(view, quotas):
+            if donor == index and self._can_donate_to(record := view.records[recipient], now):
+                peers = list_spreading_learners(view, index, recipient, min_gain=0)
+                if names := frozenset(peer.name for peer in peers if peer.region == region):
+                    yield Donate(record, 1, names=names), DONATION_DELAY
+                    return
+
     def _propose_placement(self, view: RingView, index: int, now: float) -> Proposals:
         if self._next_placement_check is None:
             self._next_placement_check = now + DONATION_DELAY
@@ -357,7 +362,8 @@ class Balancer:
             donor_count = count_donors(view, recipient, indices)
             is_chosen = self._rng.random() * donor_count < 2 * len(recipients)
             if is_chosen and self._can_donate_to(view.records[recipient], now):
-                names = _find_movable_names(view, index, recipient)
+                peers = list_spreading_learners(view, index, recipient, min_gain=1)
+                names = frozenset(peer.name for peer in peers)
                 yield Donate(view.records[recipient], 1, names=names), 0.0
 
 

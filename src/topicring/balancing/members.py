@@ -225,6 +225,20 @@ def find_placement_recipients(view: RingView, donor: int, indices: Sequence[int]
     ]
 
 
+def list_spreading_learners(
+    view: RingView, donor: int, recipient: int, min_gain: int
+) -> list[PeerInfo]:
+    """Return the learners whose move would improve the two groups' spread by `min_gain` or more."""
+    members = get_live_members(view.records[donor])
+    target = Spread(get_expected_members(view.records[recipient]))
+    return [
+        learner.peer
+        for learner in view.list_movable_learners(donor, recipient)
+        if target.compute_gain(learner.peer)
+        >= min_gain + Spread(exclude_member(members, learner)).compute_gain(learner.peer)
+    ]
+
+
 def count_donors(view: RingView, recipient: int, indices: Sequence[int]) -> int:
     """Return how many of `indices` have a learner that would improve the spread of `recipient`."""
     spread = Spread(get_expected_members(view.records[recipient]))

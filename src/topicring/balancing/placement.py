@@ -243,11 +243,10 @@ def choose_donated_members(
     states: Sequence[MemberState],
     count: int,
     target: RangeRecord,
-    region: str | None = None,
     for_voting: bool = False,
     names: Container[str] | None = None,
 ) -> tuple[Member, ...]:
-    """Return up to `count` learners to move to `target`; only of `region` and `names`, if given."""
+    """Return up to `count` learners to move to `target`; only of `names`, if given."""
     if names is not None:
         states = [s for s in states if s.member.is_voter or s.member.peer.name in names]
     version = target.protocol_version
@@ -257,7 +256,7 @@ def choose_donated_members(
     if for_voting:
         states = [state for state in states if not state.member.peer.avoids_voting]
     destination = get_live_members(target)
-    return tuple(_choose_moved_learners(states, count, destination, region, for_voting=True))
+    return tuple(_choose_moved_learners(states, count, destination, for_voting=True))
 
 
 def list_successors(states: Sequence[MemberState], leader_id: MemberId) -> list[MemberId]:
@@ -433,7 +432,6 @@ def _choose_moved_learners(
     states: Sequence[MemberState],
     count: int,
     destination: Sequence[Member],
-    region: str | None = None,
     for_voting: bool = False,
 ) -> list[Member]:
     """Choose learners from the domains in which this group has most and `destination` least.
@@ -456,7 +454,7 @@ def _choose_moved_learners(
                 _rank_move(members, target, state),
             )
             for index, state in enumerate(remaining)
-            if not state.member.is_voter and region in (None, state.member.peer.region)
+            if not state.member.is_voter
         }
         if not ranks:
             break

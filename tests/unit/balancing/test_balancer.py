@@ -338,7 +338,28 @@ def mark_absent(record, region):
 def test_group_with_few_members_in_a_region_gets_a_learner_of_that_region():
     records = build_regional_ring([(10, 10), (14, 6), (6, 14), (9, 11)])
     actions = collect_actions(records, manifest=Manifest(exchange_id="test", group_size=20))
-    assert actions == {1: [Donate(records[2], 1, "east")], 2: [Donate(records[1], 1, "west")]}
+    assert actions.keys() == {1, 2}
+    for donor, recipient, region in ((1, 2, "east"), (2, 1, "west")):
+        learners = [member.peer for member in records[donor].members if not member.is_voter]
+        names = frozenset(peer.name for peer in learners if peer.region == region)
+        assert actions[donor] == [Donate(records[recipient], 1, names=names)]
+
+
+@pytest.mark.parametrize(("donor", "expected_count"), [(0, 1), (1, 0)])
+def test_region_move_does_not_undo_a_move_for_the_spread(donor, expected_count):
+    """The learner is a second host of region 0 only in range 1, which then has 3 members there."""
+    host_numbers = [[2, 5, 1, 0, 3], [1, 2, 4, 6, 4, 5, 3]]
+    host_numbers[donor].append(0)
+    records = build_ring([1000, 1000], list(map(len, host_numbers)))
+    for index, record in enumerate(records):
+        members = [
+            replace(member, peer=replace(member.peer, host=f"h{number}", region=f"r{number % 4}"))
+            for member, number in zip(record.members, host_numbers[index], strict=True)
+        ]
+        records[index] = replace(record, members=tuple(members))
+    learner_name = records[donor].members[-1].peer.name
+    actions = collect_actions(records).get(donor, [])
+    assert sum(learner_name in action.names for action in actions[:1]) == expected_count
 
 
 @pytest.mark.parametrize("returned_count", [0, 2])

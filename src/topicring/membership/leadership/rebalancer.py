@@ -283,7 +283,7 @@ class Rebalancer:
     async def _donate_learners(self, action: Donate) -> None:
         states, target = self._reconfigurator.get_states(), action.target
         if learners := choose_donated_members(
-            states, action.member_count, target, action.region, action.for_voting, action.names
+            states, action.member_count, target, action.for_voting, action.names
         ):
             await self._reconfigurator.remove_learners(learners)
             self._reconfigurator.send_removal_notices(learners, target.group_id)
