@@ -51,10 +51,17 @@ class ResourceLimits:
             await asyncio.sleep(_UPDATE_INTERVAL)
 
     def _count_state_bytes(self):
+        """Only some members of a group may have field indexes, which count as stored bytes."""
+        replicas = [node.replica for node in self._exchange.nodes.values() if node.replica]
+
+        def count_table_bytes(state):
+            copies = (r.state for r in replicas if r.state.interval == state.interval)
+            stored_sizes = [copy.table.estimate_sizes().stored_bytes for copy in copies]
+            return max(*state.table.estimate_sizes()[:2], *stored_sizes)
+
         states = self._exchange.monitor.get_owning_states()
         return sum(
-            max(state.table.estimate_sizes()[:2]) + max(state.history.estimate_bytes())
-            for state in states
+            count_table_bytes(state) + max(state.history.estimate_bytes()) for state in states
         )
 
     def _count_kept_bytes(self, node):
