@@ -146,6 +146,15 @@ def drop_cached_pages(peers):
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def print_crash_logs(peers):
+    """Print the end of the log of each peer that has exited, before the directory is deleted."""
+    for peer in peers:
+        if not Path(f"/proc/{peer.pid}").exists():
+            lines = Path(peer.log_file).read_text().splitlines()
+            lines = [line for line in lines if '"stacks"' not in line]
+            print(f"{peer.name} exited:", *lines[-60:], sep="\n", flush=True)
+
+
 @contextlib.contextmanager
 def repeat_in_thread(function, period):
     is_stopped = threading.Event()
@@ -342,14 +351,17 @@ def main():
     parser.add_argument("--phases", nargs="*", choices=PHASES, default=PHASES)
     options = parser.parse_args()
     os.environ["TOPICRING_STALL_THRESHOLD_MS"] = "10"
+    os.environ["PYTHONFAULTHANDLER"] = "1"
     with (
         tempfile.TemporaryDirectory() as directory,
         LocalCluster(options.peers - 1, directory, timeout=900, bounds=(0, 1)) as cluster,
     ):
         benchmark = Benchmark(cluster, options.rows, options.row_size)
-        benchmark.measure_load()
-        for phase in options.phases:
-            getattr(benchmark, f"measure_{phase}")()
+        try:
+            for phase in ("load", *options.phases):
+                getattr(benchmark, f"measure_{phase}")()
+        finally:
+            print_crash_logs(cluster.peers)
         print(json.dumps(benchmark.figures))
 
 
