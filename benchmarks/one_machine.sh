@@ -21,6 +21,7 @@
 # compare them. It needs jq. The defaults need 32 cores, 125 GiB of memory and 60 GB in TMPDIR.
 # With other PEERS, the rates and the harvest's sources are in proportion. BENCH_COMMAND may name
 # another checkout's `topicring`, so that one load generator measures both.
+# STAGE_OPTIONS overrides options of `topicring bench` in every stage, such as `--duration 8`.
 # A run takes 7 to 10 minutes. TIME_LIMIT is the timeout, in seconds, of all steps but the cleanup.
 # OUTPUT_DIRECTORY, if set, receives the reports and the peers' logs.
 set -u
@@ -81,10 +82,11 @@ print_report() {
 run_stages() {
   run_bench "$1" "${stage_timeout:-180}" --load never --settle-time 0 --settle-timeout 5 \
     --idle-duration 0 --warmup 5 --duration 15 --check 500 --write-rate $write_rate \
-    --query-rate "${@:2}"
+    ${STAGE_OPTIONS:-} --query-rate "${@:2}"
   print_report "$1" '.stages[]' '\(.query_rate)/s p50/p99=\(.query_p50_ms|r)/\(.query_p99_ms|r)
     worst_p99=\(.worst_10_s_p99_ms|r) harvest=\(.harvest_rate // 0|round)/\(.harvest_batch_p99_ms // 0|round)
-    miss%=\(.query_miss_percent|r) write=\(.write_p99_ms|r)/\(.write_misses|add // 0)
+    miss%=\(.query_miss_percent|r) in_time=\(.rate_answered_in_300_ms|round)
+    write=\(.write_p99_ms|r)/\(.write_misses|add // 0)
     cores=\(.cpu_cores|r) cpu_ms=\((.cpu_cores - $load[0].summary.idle_cpu_cores) * 1000 * $duration
       / ([.query_count - (.query_misses|add // 0), 1]|max)|r)
     busiest=\(.busiest_peer_cpu_over_mean|r) peers=\(.peers_contacted_mean|r)/\(.peers_contacted_p99)
