@@ -4,11 +4,13 @@
 FROM python:3.11-slim
 
 ENV PATH=/opt/topicring/bin:$PATH NUMBA_CACHE_DIR=/var/cache/topicring
+# The user has no home, in which to store a text model.
+ENV HF_HOME=/var/cache/topicring/huggingface
 
 COPY pyproject.toml requirements.lock README.md LICENSE /build/
 COPY src /build/src
 RUN python3 -m venv /opt/topicring \
-    && pip install --no-cache-dir --constraint /build/requirements.lock /build \
+    && pip install --no-cache-dir --constraint /build/requirements.lock '/build[text]' \
     && useradd --uid 7400 --user-group --no-create-home topicring \
     && install -d -m 700 -o topicring -g topicring /var/lib/topicring /var/cache/topicring
 
