@@ -1,6 +1,7 @@
 """The offline commands `init`, `issue-peer` and `issue-token`."""
 
 import contextlib
+import sys
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -16,6 +17,7 @@ from topicring.cli.operator_options import (
 from topicring.cluster.manifest import build_manifest, describe_fit, describe_width
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.files import path_exists
+from topicring.server.compilation_log import print_compilation_log
 from topicring.trust import certificates
 from topicring.trust.authority import (
     PEER_LIFETIME_DAYS,
@@ -48,7 +50,8 @@ def create_exchange(exchange_directory: Path, **manifest_options: Any) -> None:
       topicring init --exchange-dir exchange --metric cosine --topic-space earth-science
       topicring init --exchange-dir exchange --sample catalog.parquet --expected-peers 4000
     """
-    manifest = build_manifest(select_given_options(manifest_options))
+    with print_compilation_log(sys.stderr):
+        manifest = build_manifest(select_given_options(manifest_options))
     authority = Authority.create(exchange_directory, manifest)
     try:
         create_ticket(authority)

@@ -1,5 +1,6 @@
 """The `cluster` commands, which run many peers on this host."""
 
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -24,13 +25,13 @@ from topicring.cli.operator_options import (
     add_replace_ring_option,
     select_given_options,
 )
-from topicring.cli.progress import print_progress
-from topicring.cluster.fork_server import forward_progress, serve_fork_requests
+from topicring.cluster.fork_server import LOG_LINE_ID, serve_fork_requests
 from topicring.cluster.launcher import DEFAULT_START_TIMEOUT, Launcher, stop_peers
 from topicring.cluster.manifest import describe_fit
 from topicring.cluster.state import ClusterDirectory
 from topicring.model.read_policy import RadiusPrediction
 from topicring.runtime.files import path_exists
+from topicring.server.compilation_log import print_compilation_log
 from topicring.server.forking import preload_peer_code
 from topicring.trust.authority import Authority
 
@@ -59,9 +60,8 @@ def _open_launcher(directory: ClusterDirectory) -> Iterator[Launcher]:
     with (
         convert_stop_signals(),
         ignore_signals_during_cleanup(),
-        closing(
-            Launcher(directory, is_background=True, report_progress=print_progress)
-        ) as launcher,
+        print_compilation_log(sys.stderr),
+        closing(Launcher(directory, is_background=True)) as launcher,
     ):
         try:
             yield launcher
@@ -207,7 +207,7 @@ def run_fork_server(
     context: click.Context, directory: ClusterDirectory, exchange_directory: Path, temporary: bool
 ) -> None:
     """Load the peer's code, and fork peers for the launcher that started this process."""
-    with forward_progress():
+    with print_compilation_log(sys.stdout, f"{LOG_LINE_ID} "):
         preload_peer_code(Authority.load(exchange_directory).manifest, _PRELOADED_MODULES)
     root_command = context.find_root().command
     serve_fork_requests(lambda arguments: root_command.main(arguments, prog_name="topicring"))

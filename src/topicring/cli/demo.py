@@ -13,13 +13,13 @@ import click
 from topicring import Client
 from topicring.cli.demo_data import Scenario, create_vector_scenario
 from topicring.cli.demo_text_data import create_text_scenario
-from topicring.cli.progress import print_progress
 from topicring.cluster.launcher import DEFAULT_START_TIMEOUT, Launcher, stop_peers
 from topicring.cluster.manifest import describe_fit
 from topicring.cluster.state import ClusterDirectory, ClusterPeer, ClusterState
 from topicring.model.api import QueryResponse
 from topicring.model.errors import TopicringError
 from topicring.oracle.distances import compute_distances, convert_to_stored
+from topicring.server.compilation_log import print_compilation_log
 from topicring.trust.authority import Authority
 
 _PEER_COUNT = 15
@@ -44,8 +44,8 @@ def run_demo(keep: bool, uses_text: bool) -> None:
     """
     scenario = create_text_scenario() if uses_text else create_vector_scenario()
     directory = ClusterDirectory(Path(tempfile.mkdtemp(prefix="topicring-demo-")))
-    launcher = Launcher(directory, is_temporary=not keep, report_progress=print_progress)
-    with closing(launcher):
+    launcher = Launcher(directory, is_temporary=not keep)
+    with closing(launcher), print_compilation_log(sys.stderr):
         _print_heading(f"1. Starting {_PEER_COUNT} peer processes")
         start_time = time.perf_counter()
         launcher.start_cluster(_PEER_COUNT, scenario.cluster_options, DEFAULT_START_TIMEOUT)

@@ -1,16 +1,10 @@
-"""Progress on standard error: lines, and a bar for the phases of a file command."""
+"""A progress bar on standard error, for the phases of a file command."""
 
 import contextlib
 import sys
 from collections.abc import Iterator
 
-import click
-
 from topicring.files.formats import ProgressCallback, ignore_progress
-
-
-def print_progress(message: str) -> None:
-    click.echo(f"{message[0].upper()}{message[1:]}.", err=True)
 
 
 @contextlib.contextmanager

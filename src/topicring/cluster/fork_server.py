@@ -6,7 +6,6 @@ exchange JSON lines over the server's standard input and output. When the owner 
 dies, the server kills its children, except those that the owner has detached.
 """
 
-import logging
 import os
 import select
 import signal
@@ -14,7 +13,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import IO, cast
 
@@ -22,12 +21,13 @@ import msgspec
 import psutil
 
 from topicring.model.errors import TopicringError
+from topicring.server import compilation_log
 from topicring.server.forking import fork_child
 
 CommandRunner = Callable[[list[str]], object]
-ProgressReporter = Callable[[str], object]
 
-_PROGRESS_ID = 0  # Of a line that answers no request.
+LOG_LINE_ID = 0  # Replaces the request id in a line of the server's `compilation_log`.
+
 _OWNER_CHECK_INTERVAL = 1.0
 _LOG_TAIL_BYTES = 1500
 
@@ -48,13 +48,8 @@ class ForkServer:
     """The owner's handle. `command` starts a process that calls `serve_fork_requests`."""
 
     def __init__(
-        self,
-        command: Sequence[str],
-        log_path: Path,
-        inherited_descriptors: Sequence[int] = (),
-        report_progress: ProgressReporter | None = None,
+        self, command: Sequence[str], log_path: Path, inherited_descriptors: Sequence[int] = ()
     ) -> None:
-        self._report_progress = report_progress
         self._log_path = log_path
         self._lock = threading.Lock()
         self._request_id = 0
@@ -113,8 +108,8 @@ class ForkServer:
                 request_id, value = reply.decode().strip().split(" ", 1)
                 if int(request_id) == self._request_id:  # Any other request was interrupted.
                     return int(value)
-                if int(request_id) == _PROGRESS_ID and self._report_progress:
-                    self._report_progress(value)
+                if int(request_id) == LOG_LINE_ID:
+                    compilation_log.logger.info("%s", value)
         raise TopicringError(f"the fork server exited; {describe_log(self._log_path)}")
 
 
@@ -123,20 +118,6 @@ def describe_log(path: Path) -> str:
     with path.open("rb") as file:
         file.seek(max(0, path.stat().st_size - _LOG_TAIL_BYTES))
         return f"{path} ends with:\n{file.read().decode(errors='replace').strip()}"
-
-
-@contextmanager
-def forward_progress() -> Iterator[None]:
-    """In the server, pass the block's log messages, each of one line, to the owner."""
-    logger, handler = logging.getLogger("topicring"), logging.StreamHandler(sys.stdout)
-    handler.setFormatter(logging.Formatter(f"{_PROGRESS_ID} %(message)s"))
-    logger.setLevel(logging.INFO)
-    logger.addHandler(handler)
-    try:
-        yield
-    finally:
-        logger.removeHandler(handler)
-        logger.setLevel(logging.NOTSET)
 
 
 def serve_fork_requests(run_command: CommandRunner) -> None:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import psutil
 
-from topicring.cluster.fork_server import ForkServer, ProgressReporter, describe_log
+from topicring.cluster.fork_server import ForkServer, describe_log
 from topicring.cluster.options import (
     ClusterOptions,
     check_options_match,
@@ -47,13 +47,11 @@ class Launcher:
         *,
         is_temporary: bool = False,
         is_background: bool = False,
-        report_progress: ProgressReporter | None = None,
     ) -> None:
         self.has_detached = False
         self._directory = directory
         self._is_temporary = is_temporary
         self._is_background = is_background
-        self._report_progress = report_progress  # Of the kernels' compilation.
         self._reservations = PortReservations()
         self._fork_server: ForkServer | None = None
 
@@ -195,7 +193,6 @@ class Launcher:
                 command,
                 self._directory.fork_server_log_path,
                 self._reservations.get_file_descriptors(),
-                self._report_progress,
             )
         return self._fork_server
 

@@ -23,6 +23,7 @@ from topicring.model.manifest import (
     MAX_SAMPLE_ROWS,
     Manifest,
 )
+from topicring.server.compilation_log import log_compilation
 from topicring.trust.authority import generate_exchange_id
 
 if TYPE_CHECKING:
@@ -77,7 +78,9 @@ def build_manifest(
     if range_count > AUTO_RANGE_COUNT:
         range_count -= range_count % 4  # So a half and a quarter of the ranges are aligned too.
     vectors = _load_sample(manifest, options)
-    return fit_manifest(manifest, vectors, peer_count, range_count, keep_bounds="bounds" in options)
+    with log_compilation():
+        keep_bounds = "bounds" in options
+        return fit_manifest(manifest, vectors, peer_count, range_count, keep_bounds=keep_bounds)
 
 
 def check_fit_matches(options: Mapping[str, Any], existing: Manifest) -> None:

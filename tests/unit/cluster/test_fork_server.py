@@ -1,3 +1,4 @@
+import io
 import os
 import signal
 import sys
@@ -9,14 +10,12 @@ import pytest
 
 from topicring.cluster.fork_server import ForkServer
 from topicring.model.errors import TopicringError
+from topicring.server.compilation_log import print_compilation_log
 from topicring.server.pid_file import find_process, wait_for_exit
 
 SERVER_SCRIPT = """
-import logging, signal, sys
-from topicring.cluster.fork_server import forward_progress, serve_fork_requests
-
-with forward_progress():
-    logging.getLogger("topicring.kernels").info("group 1 of 2")
+import signal, sys
+from topicring.cluster.fork_server import serve_fork_requests
 
 def run_command(arguments):
     print("started")
@@ -42,11 +41,23 @@ def test_exit_code_and_output_are_kept(server, log_path):
     assert log_path.read_text() == "started\n"
 
 
-def test_progress_of_the_start_reaches_the_owner(log_path):
-    command, messages = [sys.executable, "-c", SERVER_SCRIPT], []
-    with closing(ForkServer(command, log_path, report_progress=messages.append)) as server:
+def test_progress_of_a_compilation_reaches_the_owner(log_path):
+    script = """
+import numba, sys
+from topicring.cluster.fork_server import LOG_LINE_ID
+from topicring.server import compilation_log
+
+compilation_log.PROGRESS_INTERVAL = 0
+kernel = numba.njit(lambda: 0)
+for _ in ("compiles", "does not compile"):
+    with compilation_log.print_compilation_log(sys.stdout, f"{LOG_LINE_ID} "):
+        with compilation_log.log_compilation():
+            kernel()
+"""
+    server = ForkServer([sys.executable, "-c", script + SERVER_SCRIPT], log_path)
+    with closing(server), print_compilation_log(output := io.StringIO()):
         assert server.run_command(["3"], str(log_path)) == 3
-    assert messages == ["group 1 of 2"]
+    assert [line.split()[0] for line in output.getvalue().splitlines()] == ["compiling", "compiled"]
 
 
 def test_killed_child_is_reaped_and_close_kills_the_rest(server, log_path):
