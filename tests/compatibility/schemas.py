@@ -30,6 +30,10 @@ _DATA_DIRECTORY_TYPES = [
     "gossip.store:_SavedState",
     "fencing.fences:Fence",
     "fencing.quarantine_store:CopyOrigin",
+    "index.capture:_Marks",
+    "index.field_index:_Header",
+    "index.segment_file:_Header",
+    "protocol.gossip_messages:RosterEntry",
     "protocol.raft_state:Entry",
     "protocol.raft_state:Tombstone",
     "raft.driver.download:_UnfinishedInstalls",
@@ -38,6 +42,8 @@ _DATA_DIRECTORY_TYPES = [
     "storage.log_file:LogHeader",
     "protocol.commands:Command",
     "replica.state.snapshot:_Header",
+    "replica.state.history_capture:_StoredRun",
+    "replica.state.record_run:BlockContent",
     "server.ownership:_Owner",
 ]
 # Files and signed documents that have a `format_version` of their own.
