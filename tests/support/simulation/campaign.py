@@ -1,16 +1,17 @@
 """Runs many simulations in worker processes, and prints one line for each."""
 
-import asyncio
 import collections
 import functools
+import gc
 import multiprocessing
 import time
 import traceback
-from concurrent.futures import ProcessPoolExecutor, as_completed
 
 import click
 
-from topicring.server.memory import release_garbage
+from tests.support.simulation.scenario import WIDE_DIMENSIONS
+from topicring.model.manifest import Manifest
+from topicring.server.preparation import prepare_process
 
 
 def run_campaign(run, cases, job_count, replay_options, results_path=None):
@@ -21,7 +22,7 @@ def run_campaign(run, cases, job_count, replay_options, results_path=None):
     run_case = functools.partial(_run_case, run, len(cases) == 1)
     totals, has_passed = collections.Counter(), _read_results(results_path)
     remaining_cases = [case for case in cases if str(case) not in has_passed]
-    for case, (text, counters) in _map_cases(run_case, remaining_cases, job_count):
+    for case, text, counters in _map_cases(run_case, remaining_cases, job_count):
         click.echo(text)
         if results_path:
             with results_path.open("a") as file:
@@ -42,33 +43,33 @@ def _read_results(path):
 
 
 def _run_case(run, has_traceback, case):
-    """Return the text to print for `case`, and its counters, which are None if it failed."""
-    # A run freezes all earlier objects, so it never frees those of the last run.
-    asyncio.run(release_garbage())
+    """Return `case`, the text to print, and its counters, which are None if it failed."""
+    gc.collect()  # A run freezes all earlier objects, so it never frees those of the last run.
     start_time = time.process_time()
     try:
         report = run(case)
     except Exception as error:
         detail = traceback.format_exc() if has_traceback else ""
         summary = f"{type(error).__name__}: {error}".splitlines()[0]
-        return f"{detail}FAIL {case} {summary}", None
-    return (
+        return case, f"{detail}FAIL {case} {summary}", None
+    text = (
         f"ok   {case} peers={report.peer_count} ranges={report.range_count} "
         f"virtual={report.virtual_seconds:.0f}s cpu={time.process_time() - start_time:.1f}s "
         f"callbacks={report.callback_count} "
         + "".join(f"{phase}={rate:.0f}B/s " for phase, rate in report.traffic.items())
         + f"digest={report.digest}"
-    ), report.counters
+    )
+    return case, text, report.counters
 
 
 def _map_cases(run_case, cases, job_count):
-    """Yield each case and its result, in the order in which they finish."""
+    """Yield the results in the order in which they finish."""
     if job_count == 1:
-        yield from ((case, run_case(case)) for case in cases)
+        yield from map(run_case, cases)
         return
-    executor = ProcessPoolExecutor(job_count, multiprocessing.get_context("fork"))
-    try:
-        futures = {executor.submit(run_case, case): case for case in cases}
-        yield from ((futures[future], future.result()) for future in as_completed(futures))
-    finally:
-        executor.shutdown(cancel_futures=True)
+    for dimensions in (16, WIDE_DIMENSIONS):
+        prepare_process(Manifest(exchange_id="campaign", dimensions=dimensions))
+    # A finished run is never freed, because its cycles pass through structs with `gc=False`. So
+    # each case gets a new process, which inherits the loaded kernels.
+    with multiprocessing.get_context("fork").Pool(job_count, maxtasksperchild=1) as pool:
+        yield from pool.imap_unordered(run_case, cases)
