@@ -350,3 +350,5 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 8.216 [A settlement can leave a group of 2 that refuses writes](bug-8.216-settlement-leaves-two-voters.md)
 - 9.1 [A former leader deleted committed entries when its id expired](bug-9.1-expired-leader-deletes-committed-entries.md)
 - 9.45 [A silent host made healthy ranges partial](bug-9.45-silent-host-relay.md)
+- 9.50 [Two earlier handovers kept a starved leader in its role](bug-9.50-earlier-handovers-keep-a-starved-leader.md)
+- 9.51 [A learner moved between two groups for ever](bug-9.51-learner-moves-back-and-forth.md)
