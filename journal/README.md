@@ -156,6 +156,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 ## Measurements
 
 - [Comparing with single-machine indexes](alternatives.md)
+- [Release 0.6 against its targets](measurements-0.6.md)
 - [The baseline](baseline.md)
 - [Benchmark method](benchmark-method.md)
 - [4,032 peers on 64 machines](full-size.md)

@@ -5,7 +5,7 @@ These runs predate member ids, three clocks and the bounded topology. [audit-0.4
 ## At 1,000 peers
 
 Commit `66b2b24` ran 1,000 peers in 50 groups, with 50M descriptors, on 32 four-core virtual machines in
-[four emulated regions](../docs/performance.md). Their network was tunnelled and their speeds differed. One machine per
+[four emulated regions](full-size.md). Their network was tunnelled and their speeds differed. One machine per
 region recorded for 545 s: in all 3,000 queries, 500 writes and 500 lookups a second, and 1,500 rows a second
 of growth. A sixth of the queries, and every lookup, directly followed a write. The ring made 17 handoffs.
 Churn was 50% an hour, eight events at a time: 80 peers joined, 40 left and 40 were killed.

@@ -2,7 +2,7 @@
 
 Version 0.3.0 gave right answers at this size, with a p99 of 371 ms in its worst region, 30 idle cores, and a founding
 that livelocked. Those figures are from other machines of the same kind; 0.3.0 was not run beside these runs.
-[docs/performance.md](../docs/performance.md) has the layout, and the results of the second to fifth runs.
+docs/performance.md of release 0.5.0 has the layout, and the results of the second to fifth runs.
 
 ## Rehearsal: one region, 1,008 peers in groups of 5
 

@@ -81,7 +81,7 @@ The run on separate machines was not repeated, and it did not record how long th
 
 The step `churn` of `benchmarks/one_machine.sh`, on `c0edaf2`: 1,000 peers on 32 cores, of which they used 13.6. Churn also hit the entry peers.
 No running peer was demoted, no leader handed over, and no peer logged a warning. Each of the 47 demotions followed its peer's leave
-by 0.2 to 1.2 s, or its crash by 4.7 to 7.1 s. [The other figures](../docs/performance.md#churn) are in the docs.
+by 0.2 to 1.2 s, or its crash by 4.7 to 7.1 s. docs/performance.md of release 0.5.0 has the other figures.
 
 This meets the target, but does not show what the longer limit gains: the host was never full, and no member was reported late at all.
 The bulk load before it did fill the host. There, 8 leaders handed over within 4 s for `cpu_starved`, and 1 for `slow_disk`. None lost its vote.

@@ -6,7 +6,7 @@ range, and plain queries must not pay for that.
 
 Unless stated, figures are from a 32-core AMD EPYC VM with a load average of 25 to 60 from other work. Kernel times are CPU times on
 one segment of 250,000 rows, and vary by a factor of 1.7 between runs. The cluster figures are in
-[docs/costs.md](../docs/costs.md#query-options-and-batches).
+docs/costs.md of release 0.5.0.
 
 ## A call of their own
 

@@ -115,7 +115,7 @@ One answer could have had 20 MB, so it ends at 8 MiB. The coordinator applies `f
 
 ## Result
 
-[Costs](../docs/costs.md#one-large-range) has 5M rows on real peers. Two requirements were missed there. The peak in a merge was 1.36 times the memory after the load,
+[The first run of 5M rows on real peers](measurements-0.6.md#one-large-range) used a busy machine. Two requirements were missed there. The peak in a merge was 1.36 times the memory after the load,
 against 1.3. The longest stall was 77 ms during merges, with 1 ms of the loop's own CPU, and 106 ms beside 500 writes a second, with 74 ms in their handlers.
 The guess for the first was the GIL, which the loop releases 40 times for one top 20. But beside a merge, one process searched with a p99 of 2.7 ms on free cores,
 and 5.7 ms on a single core, so three merging peers on 4 busy cores are the likelier cause.
