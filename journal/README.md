@@ -74,6 +74,8 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Storage layout](storage-layout.md)
 - [The log as a plain file, and storage in the simulator](log-file.md)
 - [Copies, catching up, repairs and splits by files](copies-by-files.md)
+- [A lagging voter without room for a second copy](discarded-copies.md)
+- [Damaged deduplication records on every member](damaged-records.md)
 - [A logout deleted the watermark](unlinked-watermark.md)
 
 ## Membership and balancing

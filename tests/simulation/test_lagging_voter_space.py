@@ -9,6 +9,7 @@ from tests.support.segment_files import use_small_segments
 from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.election_operator import wait_for_election
 from tests.support.simulation.recovery_harness import get_keys, sort_leader_last
+from tests.support.simulation.runtime import SimulatedRuntime
 from topicring.raft.driver.snapshots import SnapshotManager
 
 OUTAGE_DURATION = 60.0
@@ -67,10 +68,27 @@ async def check_range(harness, lagging, expected_keys, stopped=()):
     await harness.check_nothing_is_lost()
 
 
-def test_range_resumes_while_two_voters_are_down(harness):
+def limit_memory_instead_of_disk(node, monkeypatch):
+    """Leave `node` too little memory for a snapshot while it has its old copy."""
+    node.drive.max_bytes = math.inf
+    measure_memory = SimulatedRuntime.measure_available_memory
+
+    def measure_limited_memory(runtime):
+        replica = node.replica if node.peer and node.peer.runtime is runtime else None
+        if replica and replica.log.last_index and not any(replica.log.discarded_position):
+            return replica.machine.estimate_size().memory_bytes
+        return measure_memory(runtime)
+
+    monkeypatch.setattr(SimulatedRuntime, "measure_available_memory", measure_limited_memory)
+
+
+@pytest.mark.parametrize("resource", ["disk", "memory"])
+def test_range_resumes_while_two_voters_are_down(harness, monkeypatch, resource):
     @harness.run_test
     async def run_steps():
         nodes, expected_keys = await stop_voters(harness)
+        if resource == "memory":
+            limit_memory_instead_of_disk(nodes[0], monkeypatch)
         start_nodes(nodes[:3])
         await asyncio.gather(
             wait_for_discard(harness, nodes[0]), wait_for_election(harness.exchange, nodes[1])

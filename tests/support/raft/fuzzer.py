@@ -119,7 +119,9 @@ class Fuzzer:
         """Unlike a real leader, the fuzzer gives slots to learners that have no copy yet."""
         configuration = self._get_newest_configuration()
         names = {
-            server.peer.name for server in self._list_intact_servers() if server.log.last_index
+            server.peer.name
+            for server in self._list_intact_servers()
+            if any(server.local.promised_position)
         }
         return any(
             2 * sum(configuration.get_member(slot_id).peer.name in names for slot_id in slot_ids)
