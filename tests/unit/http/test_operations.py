@@ -109,6 +109,16 @@ def test_listing_pages_and_filters(server, monkeypatch):
     assert list_pages(server, "limit=") == [ordered[:256], ordered[256:512], ordered[512:]]
 
 
+def test_only_a_large_page_pauses_for_queries(server, monkeypatch):
+    register_rows(server, 600)
+    yield_to_queries = mock.AsyncMock()
+    monkeypatch.setattr(server.coordinator.admission, "yield_to_queries", yield_to_queries)
+    list_pages(server, "source=s5")
+    assert yield_to_queries.await_count == 0
+    list_pages(server, "limit=600")
+    assert yield_to_queries.await_count == 3
+
+
 # The kernel counts a request's age in ticks of 4 ms, and a write's timeout excludes that age.
 @mock.patch("topicring.server.http.connections.Connection.measure_request_age", lambda *_: 0.0)
 def test_timeout_and_idempotency_key_reach_the_coordinator(server, monkeypatch):

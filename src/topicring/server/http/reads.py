@@ -201,7 +201,8 @@ class ReadHandlers:
                 break
             stop = min(offset + SLICE_ITEM_COUNT, len(rows))
             chunks.append(encode_descriptors(rows.slice(offset, stop)))
-            await self._coordinator.admission.yield_to_queries()
+            if len(rows) >= SLICE_ITEM_COUNT:  # A pause would double the latency of a lookup.
+                await self._coordinator.admission.yield_to_queries()
         return b",".join(chunks), next_key
 
     async def _count_descriptors(self, call: RoutedRequest) -> Response:
