@@ -14,6 +14,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Two rounds or a predicted radius](predicted-radius.md)
 - [CPU per query](query-cpu.md)
 - [One query path](query-path.md)
+- [Delegating queries from a busy host](delegation.md)
 - [Queries whose payloads are on the disk](cold-payloads.md)
 - [Fan-out, replica choice and hedging](query-fanout.md)
 - [Query options and batches](query-options.md)

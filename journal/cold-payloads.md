@@ -24,6 +24,15 @@ the event loop on a hung disk. Our own threads would need their own handling of 
 
 The event loop now also tries every payload instead of stopping at the first miss, so that all transfers overlap where Linux starts them.
 
+### A Python without `RWF_NOWAIT`
+
+A crowd on 100 hosts spent 19% of the peers' CPU on payload reads in threads, with half of the memory free. We took them for cache misses. But that run used
+conda-forge's Python 3.14, which is built without `preadv2`, so every reply with a payload in a file takes the thread pool.
+
+With 25 peers, 500,000 cached realistic rows and 150 queries a second, 3 alternating pairs took 0.61 cores with the flag and 0.77 to 0.82 without it. The median
+rose from 3.7 to 5.7 ms. That is an upper bound, because nearly every call of so small a ring returns hits. It exceeds what 3.14 gains over 3.11.
+Calling `preadv2` through `ctypes` would need a raw pointer for its `iovec`, and a blocking read on the event loop would hang with the disk. Neither was built.
+
 ## Fewer payloads
 
 A predicted radius is a 98th percentile. In 16 dimensions such a ball holds several times k rows, so on `embedding` a query

@@ -70,6 +70,7 @@ class CoordinatorContext:
         self.relay_horizons: dict[GroupId, float] = {}
         self.clock_sources = ClockSourcePool(runtime, endpoint, read_clock)
         self.mean_peer_count = 0.0  # Of the last few queries.
+        self.delegate_interval: Interval | None = None  # The range of the last delegate.
         self.radius_predictor = RadiusPredictor()
         self.replicas = ReplicaSelector(endpoint, self.topology, self.range_map)
         self.landmarks = LandmarkCache(

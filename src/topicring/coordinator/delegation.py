@@ -12,7 +12,7 @@ import msgspec
 
 from topicring.coordinator.admission import estimate_read
 from topicring.coordinator.context import CoordinatorContext
-from topicring.coordinator.fanout import MAX_STALL_DELAY, Fanout
+from topicring.coordinator.fanout import Fanout
 from topicring.coordinator.search import MAX_SMALL_K, AnswerCallback, QueryAnswer, create_plan
 from topicring.coordinator.trace import TracedCall, WriteCall
 from topicring.curve.interval import KEY_SPACE, Interval
@@ -27,9 +27,10 @@ from topicring.transport.calls import resolve_future
 # With fewer calls, a query costs its coordinator little more than a delegated one.
 MIN_MEAN_PEER_COUNT = 6.0
 CANDIDATE_COUNT = 3
-# The entry peer then coordinates the query too, and uses the first complete answer.
-FALLBACK_DELAY = MAX_STALL_DELAY
-MIN_TIMEOUT = 4 * FALLBACK_DELAY
+# The entry peer then coordinates the query too, and uses the first complete answer. A shorter
+# delay would double the work of many queries just when the ring is overloaded.
+FALLBACK_DELAY = 0.5
+MIN_TIMEOUT = 3 * FALLBACK_DELAY
 # The call outlives the delegate's deadline, because its expiry makes the endpoint suspect the peer.
 CALL_TIMEOUT_FACTOR = 2
 
@@ -63,8 +64,9 @@ def choose_delegate(
 ) -> PeerInfo | None:
     """Return None if this peer should coordinate `query`, for which every row qualifies.
 
-    Hosts that have not replied lately count as idle. If all are loaded, their replies soon leave
-    no candidate, and each query that this peer then coordinates renews many of their levels.
+    Hosts that have not replied lately count as idle, so the last delegate, which has, comes first.
+    If all are loaded, their replies soon leave no candidate, and each query that this peer then
+    coordinates renews many of their levels.
     """
     overload, routes = context.overload, context.range_map.routes
     if (
@@ -79,12 +81,17 @@ def choose_delegate(
     ):
         return None
     max_level, local_host = (overload.lag_level - 1) / 2, context.endpoint.local.host
-    for route in context.runtime.rng.choices(routes, k=CANDIDATE_COUNT):
-        if partner := context.replicas.find_partner(route.interval):
-            peer = partner.link.peer  # As of its hello, so the version is that of its process.
-            is_eligible = peer.host != local_host and peer.version >= PROTOCOL_VERSION_6
-            if is_eligible and overload.estimate_lag_level(peer.host) <= max_level:
-                return partner.peer
+    sampled_routes = context.runtime.rng.choices(routes, k=CANDIDATE_COUNT)
+    intervals = [context.delegate_interval, *(route.interval for route in sampled_routes)]
+    for interval in filter(None, intervals):
+        partner = context.replicas.find_partner(interval)
+        if partner is None or partner.link.pending_count:
+            continue
+        peer = partner.link.peer  # As of its hello, so the version is that of its process.
+        is_eligible = peer.host != local_host and peer.version >= PROTOCOL_VERSION_6
+        if is_eligible and overload.estimate_lag_level(peer.host) <= max_level:
+            context.delegate_interval = interval
+            return partner.peer
     return None
 
 
