@@ -1,8 +1,6 @@
 import asyncio
-import statistics
 from unittest import mock
 
-from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.health_steps import register_batch
 from tests.support.simulation.script import define_script_test, run_script
 from tests.support.simulation.write_steps import delete_absent_key
@@ -84,16 +82,9 @@ def measure_write_during_election(seed):
     return durations[0]
 
 
-def test_write_waits_in_the_group_during_an_election():
-    durations = [measure_write_during_election(seed) for seed in range(5)]
-    assert statistics.median(durations) < 1.06 * LEASE_DURATION
-    assert max(durations) < 1.15 * LEASE_DURATION
-
-
-@mark_open_bug("in about one election of seven, the write ends 0.3 s after the old leases")
 def test_write_ends_with_the_old_leases_in_every_election():
     for seed in range(24):
-        assert measure_write_during_election(seed) < 1.06 * LEASE_DURATION, "open bug"
+        assert measure_write_during_election(seed) < 1.06 * LEASE_DURATION, seed
 
 
 @define_script_test(5, 20)

@@ -316,6 +316,7 @@ class _SpanWrite:
         self._may_be_written = may_be_written
         self._locator = LeaderLocator(write.context)
         self._attempt_timeout = FIRST_ATTEMPT_TIMEOUT
+        self._retry_count = 0
         self._dial_deadline: float | None = None
         self._leader_clock_offset: float | None = None
         self._error_type: type[TopicringError] = UnavailableError
@@ -325,7 +326,7 @@ class _SpanWrite:
     async def run(self) -> None:
         context = self._context
         trace_calls(self._calls)
-        retry_count, backoff = 0, 0.0
+        backoff = 0.0
         while context.runtime.get_time() < self._write.last_attempt_time:
             if len(self._rows) > 1 and len(spans := self._split_by_route()) > 1:
                 await self._write_spans(spans)
@@ -353,8 +354,8 @@ class _SpanWrite:
                     return
                 if self._locator.is_group_down(route.record):
                     await self._wait_for_refresh()
-                retry_count += 1
-                if self._can_retry_immediately(retry_count):
+                self._retry_count += 1
+                if self._can_retry_immediately():
                     continue
             backoff = context.compute_backoff(backoff)
             is_open = route and context.breakers.find_open_breaker(route.record)
@@ -382,12 +383,12 @@ class _SpanWrite:
         endpoint.start_dial(leader)
         return True
 
-    def _can_retry_immediately(self, retry_count: int) -> bool:
+    def _can_retry_immediately(self) -> bool:
         if self._context.breakers.is_isolated():
             return False
         # Unsent attempts cost the group nothing, and end once every member has had one.
         return self._locator.is_last_attempt_unsent() or (
-            retry_count <= IMMEDIATE_RETRY_COUNT and self._error_type is not OverloadedError
+            self._retry_count <= IMMEDIATE_RETRY_COUNT and self._error_type is not OverloadedError
         )
 
     async def _send_attempt(self, peer: PeerInfo, record: RangeRecord) -> bool:
@@ -442,6 +443,8 @@ class _SpanWrite:
             traced.duration = get_time() - traced.send_time
         traced.failure = "deadline" if isinstance(reply, DeadlinePassed) else "redirect"
         if isinstance(reply, DeadlinePassed):
+            if self._leader_clock_offset is None:
+                self._retry_count = 0  # It may have waited for an election, which has now ended.
             self._leader_clock_offset = reply.wall_time - _get_wall_time(self._context)
             self._locator.record_redirect(peer, peer)
             if self._error_type is OverloadedError:
