@@ -44,7 +44,7 @@ class Sample:
 
 
 class Traffic:
-    def __init__(self, exchange, profile):
+    def __init__(self, exchange, profile="topics"):
         self.queries, self.writes = [], []
         self.load_factor = 1.0  # Of the peak query rate. The write rate is constant.
         self.excluded_hosts = set()  # No client enters there.
