@@ -52,6 +52,10 @@ and magnitudes from 1e-44 to 1e14. The leader's token check refused none of 132 
 | Field indexes | Weaker: work bounds rose to 5,000 units, and nothing replaces the tests of an index's size, or of a timeout during cold reads. |
 | The split of segment files; the `damaged_copy` warning; a follower's routine write | Slightly weaker: whole files, a 2 s wait, and "behind" for "behind by 1". |
 
+Three have since been restored. The gateways' query has k=1,000 again, and field indexes have both tests.
+The election's bound holds for each of 24 seeds: an attempt that waited in the group for a leader outlasted its 2 s start deadline,
+and the coordinator then backed off for up to 0.3 s. It now repeats that attempt at once, and the slowest write fell from 3.86 s to 3.56 s.
+
 ## Not checked
 
 Lost unsynced writes, gateways behind a proxy, memory limits, the unscaled thresholds of sealing and row comparison, more than 25 peers, and separate machines.

@@ -28,3 +28,24 @@ storage tests on 3.14. The constant now has a default, and CI runs the transport
 
 On 3.13.16 and 3.14.8, the demo later passed, as did 879 tests of HTTP, the index, the clients, the coordinator, replicas and the
 transport. With a cold cache, the whole demo took 40 and 36 s on a busy machine. The other tests did not run there.
+
+## Progress
+
+`demo` and `cluster up` compile in the fork server, whose log nobody watches, so they were silent for about a minute.
+The fork server now passes these messages to its owner, and with them the warning about an unwritable cache.
+
+| Source of the messages | Longest silence in `demo` | Verdict |
+|---|---|---|
+| The end of each warm-up step, as "6 of 14" | 29 s | It missed the fit, which compiles in the command's own process, and 19 s of wide kernels. |
+| numba's compile events, at most every 5 s | 6 s | Built. It has no total, but covers `init --sample` too, and is silent with a full cache. |
+
+Installed from a wheel or a git URL, on 4 cores of a busy machine, one run each:
+
+| Start | Python 3.11 | Python 3.14 |
+|---|---|---|
+| `demo`, empty cache, until the ring is ready | 73 s | 55 s |
+| `demo --text`, likewise | 65 s | 59 s |
+| `serve`, read-only package, empty cache in the home directory | 45 s, and then 2.1 s | |
+| `cluster up`, no writable cache, so one compiler | 91 s at every start | |
+
+23 s of the plain demo compile the fit on one core, before the peers' kernels start. Overlapping the two was not tried.
