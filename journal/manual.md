@@ -61,6 +61,7 @@ The blocks for systemd and Docker were not run, and `harvest` read a file instea
 | I wrote that a sample halves the fan-out. On a Dirichlet sample, `init` kept the default grid: 4.3 peers against 6.0. | The guide says both. |
 | The analyst's example imported pandas, which is no dependency. | It uses a loop. |
 | The first start took 82 s on a busy machine, against the stated minute. | The guides say a minute or two. |
-| Without access to Hugging Face, `demo --text` advised `TOPICRING_ENCODER_DIR`, which creating an exchange ignored. | A bug of the product |
+| Without access to Hugging Face, `demo --text` advised `TOPICRING_ENCODER_DIR`, which creating an exchange ignored. | Fixed in the product |
+| The operator's guide installs the extra `text`, but the unit and the image had no writable cache for a model. | Found by reading them, and fixed |
 
 `tests/test_documents.py` now checks that every command and option in the manual exists.
