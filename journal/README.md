@@ -45,6 +45,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Deletion by source](source-deletion.md)
 - [Admitting writes by time](write-congestion.md)
 - [Fewer appends: batching, compression and standby members](write-batching.md)
+- [Holds that end with the heartbeat](heartbeat-holds.md)
 - [One log entry for the writes of a hold](merged-entries.md)
 - [The CPU cost of a single write](write-cost.md)
 - [Write stalls beside one faulty machine](write-stalls.md)
