@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from unittest import mock
 
 import pytest
 
@@ -10,6 +11,9 @@ from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.election_operator import wait_for_election
 from tests.support.simulation.recovery_harness import get_keys, sort_leader_last
 from tests.support.simulation.runtime import SimulatedRuntime
+from topicring.gossip.gossip import Gossip
+from topicring.membership import membership
+from topicring.protocol.membership_messages import RemovalNotice
 from topicring.raft.driver.snapshots import SnapshotManager
 
 OUTAGE_DURATION = 60.0
@@ -149,3 +153,44 @@ def test_copy_with_the_keys_of_a_lost_group_is_not_discarded(harness):
         election.cancel()
         assert lagging.replica.log.can_discard_copy
         assert get_keys(lagging) == old_keys
+
+
+@pytest.mark.parametrize("obstacle", ["outgrown", "stale_map", "awaits_replacement"])
+def test_superseded_copy_is_kept_while_another_condition_fails(harness, monkeypatch, obstacle):
+    @harness.run_test
+    async def run_steps():
+        nodes, _ = await stop_voters(harness)
+        lagging = nodes[0]
+        if obstacle == "outgrown":
+            lagging.drive.max_bytes = nodes[1].drive.image.count_bytes()
+        elif obstacle == "stale_map":
+            monkeypatch.setattr(Gossip, "reconcile_with", mock.AsyncMock(return_value=False))
+        else:
+            monkeypatch.setattr(membership, "REPLACEMENT_TIMEOUT", math.inf)
+        start_nodes(nodes[:3])
+        election = asyncio.ensure_future(wait_for_election(harness.exchange, nodes[1]))
+        await harness.wait_until(lambda: lagging.replica and lagging.replica.log.cannot_hold_copy)
+        await asyncio.sleep(OUTAGE_DURATION)
+        election.cancel()
+        assert lagging.replica.log.can_discard_copy == (obstacle != "outgrown")
+        assert lagging.replica.log.discarded_position == (0, 0)
+
+
+def test_tombstone_of_an_emptied_voter_has_the_discarded_position(harness):
+    @harness.run_test
+    async def run_steps():
+        nodes, _ = await stop_voters(harness)
+        start_nodes(nodes[:3])
+        election = asyncio.ensure_future(wait_for_election(harness.exchange, nodes[1]))
+        await wait_for_discard(harness, nodes[0])
+        election.cancel()
+        lifecycle, log = nodes[0].peer.membership, nodes[0].replica.log
+        group_id, member_id = log.identity.group_id, log.identity.member_id
+
+        async def end_membership():
+            lifecycle.current.end_membership(RemovalNotice(group_id, member_id, position=(1, 1)))
+
+        await nodes[0].process.run(end_membership())
+        get_tombstone = lifecycle.tombstones.get_tombstone
+        await harness.wait_until(lambda: any(get_tombstone(group_id).min_position), 0.001)
+        assert get_tombstone(group_id).min_position == log.discarded_position > (1, 1)

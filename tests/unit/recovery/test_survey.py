@@ -52,3 +52,11 @@ async def test_rebooted_group_is_dead_only_if_a_range_record_proves_its_logs_old
         await run_survey(*(replace(report, published_index=11) for report in reports))
     ).groups
     assert not group.is_live
+
+
+async def test_emptied_voter_does_not_count_as_a_vote_for_an_older_log():
+    emptied = build_report("b", position=(0, 0), discarded_position=(1, 10))
+    with pytest.raises(UnavailableError, match="can still elect one"):
+        await run_survey(build_report("a"), emptied)
+    [group] = (await run_survey(build_report("a", position=(1, 9)), emptied)).groups
+    assert not group.is_live

@@ -2,6 +2,7 @@
 
 from tests.support.raft.group import Group
 from tests.support.raft.steps import reboot_members, replace_voter
+from topicring.protocol.raft_state import Entry
 
 
 def require_snapshot(group, member_id):
@@ -50,3 +51,13 @@ def test_emptied_voter_counts_as_an_intact_disk_after_a_power_cut():
     group.run_until(lambda: group.leader)
     group.run_until_repaired()
     group.commit_write()
+
+
+def test_copy_is_kept_once_its_log_has_grown():
+    group = Group(5).start()
+    term, index = group[3].log.last_position
+    require_snapshot(group, 3)
+    follower = group[3].node.follower
+    assert follower.can_discard_copy()
+    assert follower.append_committed_entries(index, term, (Entry(index + 1, term),))
+    assert not follower.can_discard_copy()
