@@ -272,3 +272,32 @@ def test_leader_that_restarts_and_stalls_keeps_its_acknowledged_write(is_disk_lo
             node.start()
 
     run_script(script, [5], request_rate=0.001)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("clock_mode", CLOCK_MODES)
+def test_restored_voter_of_three_does_not_vote_twice_in_one_term(clock_mode, seed):
+    """A quorum of 2 has only one witness of the time that the restored voter has lost."""
+
+    async def script(controller):
+        exchange, client = controller.exchange, controller.client
+        voters, key = get_first_group(controller)
+        first, second, restored = voters
+        await asyncio.sleep(2)
+        snapshot = MemorySnapshot(exchange, restored, clock_mode)
+        await wait_until_ready(controller, [restored])
+        with controller.partition_nodes([first], [second]):
+            with controller.partition_nodes([first], [restored]):
+                await exchange.wait_until(lambda: second.is_leader or restored.is_leader)
+                await client.send_write(client.create_update(key), 2.0, second)
+                await asyncio.sleep(SNAPSHOT_AGE)
+            with controller.partition_nodes([second], [restored]):
+                snapshot.restore()
+                await asyncio.sleep(15)
+                await client.send_write(request := client.create_update(key), 2.0, first)
+        await wait_until_ready(controller, voters)
+        await client.send_write(request, node=first)
+        await read_repeatedly(controller, key, voters, 2.0)
+        restored.host.synchronize_wall_clock()
+
+    run_script(script, [3], request_rate=0.001, seed=seed)

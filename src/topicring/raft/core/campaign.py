@@ -6,6 +6,7 @@ from topicring.model.ring import MemberId, PeerInfo, generate_id
 from topicring.protocol.raft_messages import Vote, VoteRequest
 from topicring.protocol.raft_state import DiskTrust, ElectorEvidence, Tombstone, WatermarkEvidence
 from topicring.raft.core import rules
+from topicring.raft.core.group_clock import CLOCK_SOURCE_COUNT, MAX_TIME_GAP
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.timing import Timing
 
@@ -73,7 +74,7 @@ class Campaign:
         self.retry_deadline = now
         self.votes: dict[MemberId, Vote] = {}
         self.lease_horizons: dict[MemberId, float] = {}  # On the local clock.
-        self.group_clock_offsets: dict[MemberId, float] = {}  # From the local monotonic clock.
+        self._group_clock_offsets: dict[MemberId, float] = {}  # From the local monotonic clock.
         self.handle_vote(local.id, build_vote(local, self._request, now), now)
 
     def handle_vote(self, voter_id: MemberId, vote: Vote, now: float) -> None:
@@ -81,7 +82,15 @@ class Campaign:
             self.votes[voter_id] = vote
             self.lease_horizons[voter_id] = now + rules.add_drift(vote.lease_horizon)
             if vote.group_time is not None:
-                self.group_clock_offsets[voter_id] = vote.group_time - now
+                self._group_clock_offsets[voter_id] = vote.group_time - now
+            if self.is_pre_vote and self._lacks_clock_witness():
+                self.defer_requests(now)  # The third voter can show that one clock is only fast.
+
+    def find_group_time(self, now: float) -> float | None:
+        """Return the second highest of the voters' group clocks, unless that lacks a witness."""
+        source_count = 1 if self._lacks_clock_witness() else CLOCK_SOURCE_COUNT
+        highest = sorted(self._group_clock_offsets.values())[-source_count:]
+        return now + highest[0] if highest else None
 
     def send_requests(self, now: float) -> None:
         if now < self.retry_deadline:
@@ -119,6 +128,15 @@ class Campaign:
             for name, member_id in latest_ids.items()
             if name in names
         }
+
+    def _lacks_clock_witness(self) -> bool:
+        """Return whether 2 of 3 voters disagree. The one behind may have forgotten a vote."""
+        offsets = self._group_clock_offsets.values()
+        return (
+            len(offsets) == CLOCK_SOURCE_COUNT
+            and max(offsets) - min(offsets) > MAX_TIME_GAP
+            and any(len(ids) == 3 for ids in self._local.log.configuration.get_voter_sets())
+        )
 
     def _has_quorum(self) -> bool:
         """Only a voter leads after an ordinary election."""

@@ -9,12 +9,11 @@ group clock is over MAX_TIME_GAP behind those of two others expires before a quo
 - A voter compares a vote request, and a follower an append. Their senders have done the former.
 - A follower takes no entries from an append that is as far behind.
 - A poll counts no reply whose clock differs by that much.
+- Among 3 voters, one other clock suffices in an election, unless the third voter answers too.
 
 A delayed message only makes its sender seem further behind, and a wall clock's step changes no
 group clock, so neither expires an id here. formal/resumes.pml checks these rules.
 """
-
-from collections.abc import Iterable
 
 from topicring.raft.core.errors import IdExpiredError
 
@@ -45,8 +44,3 @@ class GroupClock:
             raise IdExpiredError(f"its clock has lost {lag:.0f} s against those of its group")
         if lag >= 0 or is_timely:
             self.offset = confirmed_time - now
-
-    def adopt_quorum_time(self, offsets: Iterable[float], now: float) -> None:
-        """Follow the second highest of a quorum's clocks, given as offsets from the local one."""
-        if highest := sorted(offsets)[-CLOCK_SOURCE_COUNT:]:
-            self.adopt_time(now + highest[0], now, is_timely=True)

@@ -308,9 +308,8 @@ class Node:
                 self._campaign, self._campaigned_at = Campaign(local, now, is_pre_vote=True), now
         while self._campaign is not None and self._campaign.is_won(now):
             if self._campaign.is_pre_vote:
-                local.group_clock.adopt_quorum_time(
-                    self._campaign.group_clock_offsets.values(), now
-                )
+                group_time = self._campaign.find_group_time(now)
+                local.group_clock.adopt_time(group_time, now, is_timely=True)
                 self._begin_election(now)
             else:
                 self._become_leader(self._campaign, now)

@@ -191,6 +191,20 @@ def test_one_fast_monotonic_clock_expires_no_id(member_id):
     assert not group.counters["expired_ids"]
 
 
+@pytest.mark.parametrize("member_id", [1, 2, 3])
+def test_one_fast_clock_of_three_expires_no_id_if_all_answer_the_candidate(member_id):
+    group = Group(3).start()
+    group.commit_write()
+    for other_id in (1, 2, 3):
+        group.isolate_members(other_id)
+    group.run_for(5)
+    group[member_id].step_clock(100)
+    group.heal_partitions()
+    group.run_until(lambda: group.leader)
+    group.commit_write()
+    assert not group.counters["expired_ids"]
+
+
 def test_elector_whose_group_clock_is_far_ahead_does_not_block_a_recovery_election():
     group = Group().start()
     for server in group.servers.values():
