@@ -7,7 +7,8 @@ repair themselves on small machines, and what limits each phase? A rehearsal wit
 
 One region has groups of 5 and one round trip time. So a second question needs the full size: what do 20 copies in four regions cost, with a page cache of half the data?
 
-A third question follows the changes that those runs prompted: does one region now meet its targets, and which limit comes next?
+A third question follows the changes that those runs prompted: does one region now meet its targets, and which limit comes next? And with separate
+hosts, do [delegated queries](delegation.md) meet the crowd, and does a region's return still cost the others misses?
 
 **Method.** `benchmarks/record_host.py` samples every host each 10 s, `time_table.py` tabulates the samples, and `trace_queries.py` sends queries with `explain` beside the load.
 Each figure is from one run on shared virtual machines, whose speeds differ by a factor of 2. The network is emulated on the hosts' own cores, and is most of *other CPU*.
