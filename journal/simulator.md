@@ -250,3 +250,33 @@ Each run took one core of a busy 32-core machine, and over 15 GB. The traffic ex
 A range's record omits the memory of its request history, which the leader's check of a joiner includes. During a surge of
 writes, a peer at the edge of its memory can therefore join and leave one range repeatedly. Publishing the full size was tried
 and dropped: a change of memory alone is not gossiped, so the record stayed too large, and the peer never joined.
+
+## The campaign before release 0.6
+
+2,376 new seeds ran on six successive commits, some of which were rebased later. Three failed, and two earlier failures were open. None showed a lost write or a wrong answer
+by itself, but one led to [diverged replicas](bugs/bug-9.52-restored-voter-of-three-votes-twice.md).
+
+| Commit | e4e01653 | d5209a19 | 2f26eabb | 02c72cbe | 181e6cce | 60da0861 |
+|---|---|---|---|---|---|---|
+| Seeds | 154 | 545 | 442 | 468 | 289 | 478 |
+| Failed | | 950357, 950613 | | | 950607 | |
+
+| Seed | Cause | Change |
+|---|---|---|
+| 942081 | [Earlier handovers kept a starved leader](bugs/bug-9.50-earlier-handovers-keep-a-starved-leader.md) | The product |
+| 950613 | [Two placement rules undid each other](bugs/bug-9.51-learner-moves-back-and-forth.md) | The product |
+| 950607 | [A restored voter of 3 kept its id](bugs/bug-9.52-restored-voter-of-three-votes-twice.md) | The product |
+| 940281 | The seventh worker of a credential is a gateway by design, and the check required a replica. | The check accepts that only if no further group could form. |
+| 950357 | After rival recoveries, kept copies filled the limited disks, and the operator moved them only after convergence. | It also moves those of unready peers after 60 s. |
+| 950357, later | The sufficient disk limit omitted field indexes: 11.1 MB were stored, and 9.1 MB encoded. | It counts the largest stored size. |
+
+**Restarts hid a failure.** A seed that does not converge runs longest, so stopping a campaign drops it most often. 950607 failed only once the unfinished seeds were resumed.
+
+| Cost | Finding |
+|---|---|
+| OpenBLAS's idle threads spun | One wide seed took 475 CPU-seconds on 32 cores, and 161 on 4. The simulator now uses one thread. |
+| Finished runs were never freed | 26 workers grew to 88 GB. `malloc_trim` was a wrong guess: `Link` objects stay referenced from outside the collector's view, probably by structs with `gc=False`. With a process for each seed, 28 workers take 8 to 14 GB. |
+| Python 3.14 | It was 7% faster on 4 seeds, with other digests. |
+| The oracle | It takes 17% of 8 seeds' profile, mostly for filtered queries. It was left as it is. |
+
+The mean fell from 28.7 CPU-seconds (689 seeds) to 21.6 (468 other seeds), both on a loaded machine.

@@ -2,5 +2,5 @@
 
 import os
 
-# As in a peer. The idle threads of OpenBLAS spin, which tripled the CPU time of a wide seed.
+# As in a peer. The idle threads of OpenBLAS spin.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")

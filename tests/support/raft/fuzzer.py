@@ -518,10 +518,13 @@ class SnapshotFuzzer(Fuzzer):
     """One of 5 voters resumes from memory snapshots that are over 15 s old."""
 
     def __init__(self, seed):
-        super().__init__(seed | 1)  # An odd seed has 5 voters.
+        super().__init__(self._convert_seed(seed))
         self.group.rng.seed(seed)
         self._restored_server = self._faulty_servers.pop()
         self._snapshots, self.group.has_memory_snapshots = [], True
+
+    def _convert_seed(self, seed):
+        return seed | 1  # An odd seed has 5 voters.
 
     def _do_take_snapshot(self):
         server = self._restored_server
@@ -545,6 +548,16 @@ class SnapshotFuzzer(Fuzzer):
             server.propose(b"after the resume")
         self.group.run_for(self._rng.uniform(0, 5))
         server.start(has_watermark=self._rng.random() < 0.5)
+
+
+class SmallSnapshotFuzzer(SnapshotFuzzer):
+    """The same for 3 voters. Each has its own host, or a snapshot would restore them all."""
+
+    def _convert_seed(self, seed):
+        return 4 * seed
+
+    def _create_group(self, seed):
+        return Group(3, seed % 3, seed, max_drift=MAX_CLOCK_DRIFT, is_multi_host=True)
 
 
 class DiscardFuzzer(Fuzzer):
@@ -595,5 +608,5 @@ def run_seeds(seeds, fuzzer_class=Fuzzer):
 
 
 if __name__ == "__main__":
-    for fuzzer_class in (Fuzzer, *Fuzzer.__subclasses__()):
+    for fuzzer_class in (Fuzzer, *Fuzzer.__subclasses__(), SmallSnapshotFuzzer):
         print(dict(run_seeds(range(int(sys.argv[1]), int(sys.argv[2]) + 1), fuzzer_class)))

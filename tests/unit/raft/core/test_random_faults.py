@@ -7,6 +7,7 @@ from tests.support.raft.fuzzer import (
     DiscardFuzzer,
     Fuzzer,
     RotatingFuzzer,
+    SmallSnapshotFuzzer,
     SnapshotFuzzer,
     StreamFuzzer,
     run_seeds,
@@ -67,3 +68,7 @@ def test_random_faults_during_a_stream_of_routine_writes_keep_the_invariants():
 
 def test_group_is_safe_while_a_voter_resumes_from_memory_snapshots():
     assert run_live_seeds(range(50, 66), SnapshotFuzzer)["expired_ids"] > 0
+
+
+def test_group_of_three_is_safe_while_a_voter_resumes_from_memory_snapshots():
+    assert run_live_seeds(range(16), SmallSnapshotFuzzer)["expired_ids"] > 0
