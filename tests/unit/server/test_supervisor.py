@@ -77,6 +77,17 @@ def host():
         yield Host(cleanup)
 
 
+def test_stop_signal_and_a_client_arrive_together(host):
+    signal_reader, signal_writer = socket.socketpair()
+    with signal_writer:
+        host.dispatcher.watch_socket(signal_reader, host.dispatcher.close_http_listeners)
+        signal_writer.send(b"x")
+        client = host.connect(host.http_address)
+        host.dispatcher.dispatch_connections(10)
+    with pytest.raises(ConnectionResetError):
+        client.recv(1)
+
+
 def test_clients_go_in_turn_to_the_best_workers(host):
     assert host.dispatch_clients(6) == [1, 1, 2, 2, 3, 3]
     host.table.get_slot(1).heartbeat_time = time.monotonic() - 10

@@ -82,7 +82,9 @@ class Dispatcher:
         self._pass_clients()
         self._resume_listeners()
         for key, _ in events:
-            key.data()
+            # An earlier callback may have closed this socket, as a stop does the HTTP listeners.
+            if key.fd in self._selector.get_map():
+                key.data()
         limit = limit_connection_count(MAX_QUEUED_HANDSHAKES, HANDSHAKE_DESCRIPTOR_SHARE)
         while deadlines := self._dialer_deadlines:
             oldest = next(iter(deadlines))
