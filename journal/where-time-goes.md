@@ -18,6 +18,18 @@ Each figure is from one run on shared virtual machines, whose speeds differ by a
 with 20, on the cores that were not stolen. A query: two round trips, one to the entry peer and one to the ranges, and 2 ms of CPU in sequence. The highest query rate: 0.5 ms of kernel and 0.2 of messages
 for each of 19 ranges, on those cores.
 
+## Four regions: 252 peers on 28 two-core hosts (bec95527)
+
+46 ranges in groups of 5 to 7, with 5M realistic rows, and round trips of 20 to 160 ms. One region was cut off for 80 s. The figures are the other three's, and none of 1,475 checked answers was wrong.
+
+| Load | Before: p99; misses | While it is cut off | At its return |
+|---|---|---|---|
+| In proportion to the target's 4,000 peers: 190 queries, 32 writes and 310 harvested rows a second | | 289 ms; 0.02% | 406 ms; none |
+| That of one region: 750, 500 and 5,000 | 251 ms; 0.02% | 1.5% missed | 272 ms; none |
+
+The heavier run came first, and left 41 ranges. Its cut cost few misses at once. But 30 s later the groups, which had few learners to promote, began to merge: hosts sent 14 MB/s instead of 3, and went from 35% idle to 15%.
+Nearly all misses were refusals during those copies (known issue 6.20). Groups of 20 promote learners instead.
+
 ## One region again: 1,000 peers on 100 two-core hosts (62d7b287)
 
 The same cluster and data as [the first run](#one-region-1000-peers-on-100-two-core-hosts-eeb13a0d), with Python 3.14 instead of 3.11. None of 1,764 checked answers was wrong. A peer took 336 MiB, and at most 755.
@@ -105,3 +117,7 @@ The rehearsal hid that: it loaded 43,000 rows a second on a tenth of the hosts, 
 
 With Python 3.14 at 62d7b287, the three parts took 15.0, 6.6 and 6.9 cores, and all together 25.0. Then 0.79% of the queries missed, the p99 was 688 ms, and the harvest got 4,307 rows a second.
 The mean load fitted, but its variance did not: three episodes of 4 to 6 s had all the misses, and between them the median was 4 ms with 8 idle cores.
+
+[Ending holds with each group's heartbeat](heartbeat-holds.md) removed those episodes. At 7d25a007, for 180 s with 50 churn events, the median was 4.2 ms, the p99 38 ms, and that of the worst 10 s 59 ms.
+3 of 540,221 answers were partial, the harvest got all 5,000 rows a second, and the peers took 22.8 cores. None of 1,106 checked answers was wrong. The price is a single write's median of 268 ms, and p99 of 786.
+That run also had [a later hedge](delegation.md) and fewer releases of the heap, and its queries alone took 13.0 cores instead of 15.0, so the changes' own gains are not separated.
