@@ -25,6 +25,24 @@ Field indexes account for the larger disk figure. The stalls with the most CPU f
 
 **A third run lost a peer.** Its process had exited by the end of the load, and the script deleted the log. The script now prints such a log, with `faulthandler` on.
 Four loads of 1.2M rows into 4 peers did not reproduce it, with the stall detector sampling ten times as often. Nor did 25 s of compression with shared dictionaries in 4 threads.
+No peer exited in the next three runs, so the cause is unknown.
+
+Those three ran at the same time at 43f00f84, on 8 cores each. No answer was wrong or missed.
+
+| | |
+|---|---|
+| Memory a row after the load; peak in a merge, bytes | 192, 191, 201; 251, 253, 250 |
+| Disk a row; peak in a merge | 706, 705, 706; 817, 810, 813 |
+| Restart; a joiner's copy, s | 1.6, 1.6, 1.7; 13.9, 20.1, 13.7 |
+| MB received after 60 s away; by a peer that stayed | 18.8, 18.7, 18.8; 19.5, 19.4, 19.5 |
+| Query p99, ms: cached; uncached; in a merge | 4.6, 5.1, 4.9; 8.0, 7.7, 7.2; 102, 98, 74 |
+| Lookup by source, median ms | 3.2; 3.3; 3.0 |
+| Longest stall, ms: in a merge; otherwise | 152, 121, 117; 38, 45, 29 |
+
+The stalls in merges had under 10 ms of CPU, and were in `try_read_at`. So a read with `RWF_NOWAIT` can block while the disk is saturated, here by 12 merging peers.
+
+**The lookup's time was a pause.** We had guessed that it grew with the number of segments. But with 1M rows it took 2.0 ms alone and 4.8 ms beside queries, and that of an absent source only 1.4.
+A listing paused for queries after each slice of 256 rows, also after a page of one row. Now a page of less than a slice does not pause.
 
 ## One range for 5 minutes
 
@@ -41,3 +59,34 @@ Four loads of 1.2M rows into 4 peers did not reproduce it, with the stall detect
 | CPU a write, µs | 1,407; 1,350; 1,342 | 738; 771; 713 |
 
 That is 3.9 and 1.6 times, against targets of 5 and 2. We had expected 6 for batches, from 78,900 rows a second over 60 s and the 13,200 that 0.5.0 had on another machine.
+
+## Overload and failures
+
+`benchmarks/peak_faults.py` at 43f00f84, beside the three large ranges. The peers had 4 of 32 cores, so their host was never busy enough for [the later hedge](delegation.md).
+[Earlier runs](overload-and-failures.md) have release 0.5.0.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Sustainable queries a second | 3,517 | 4,045 | 4,652 |
+| In time at 2x; at 5x | 115%; 71% | 132%; 70% | 96%; 36% |
+| Leader killed: p99; missed | 60 ms; 0.00% | 59 ms; 0.00% | 123 ms; 0.14% |
+| Lease holder paused | 61 ms; 0.00% | 24 ms; 0.00% | 42 ms; 0.00% |
+| Both paused | 83 ms; 0.03% | 25 ms; 0.00% | 66 ms; 0.03% |
+
+The run with the highest ramp did worst. A share above 100% means that the ramp ended early, so the other two runs probably flatter the result.
+
+## Words and wide vectors
+
+1,038,766 package summaries, of which 925,255 are distinct, on a 32-core Xeon. `benchmarks/text_search.py --duration 15` with 20 peers in 4 ranges. No query missed, and none of 2,400 checked answers was wrong.
+
+| p50; p99; CPU a query, ms | 300 vector queries a second | 50 in words |
+|---|---|---|
+| 77f648c7, on 12 cores at a load average of 35 to 76 | 305; 3,411; 32 | 32; 69; 33 |
+| 67d5a30e, on 32 otherwise idle cores: first stages | 10; 85; 14 | 47; 109; 63 |
+| Second | 300; 3,826; 42 | 38; 68; 52 |
+| Third | 40; 653; 37 | 38; 93; 52 |
+
+At 42 ms a query, the mean peer uses 63% of the one core that it can use. Why the CPU of a query tripled within one run was not isolated. The virtual machine's clock jumped by over 2 minutes during that run, so its host may be the cause.
+
+`benchmarks/wide_search.py` at a load average of 70, as the median of 5 passes in ms of CPU: 6.44 (5.97 to 6.85); 5.2 with 32 queries a pass; 3.9 and 2.63 with a radius. faiss flat took 41.1, so the ratio is 0.16.
+Qdrant Edge took 50.6 for an exact search, and 1.06 with HNSW at a recall of 97.0%. No Qdrant server was measured.
