@@ -12,15 +12,33 @@ hosts, do [delegated queries](delegation.md) meet the crowd, and does a region's
 
 **Method.** `benchmarks/record_host.py` samples every host each 10 s, `time_table.py` tabulates the samples, and `trace_queries.py` sends queries with `explain` beside the load.
 Each figure is from one run on shared virtual machines, whose speeds differ by a factor of 2. The network is emulated on the hosts' own cores, and is most of *other CPU*.
-*Stolen* is time that the hypervisor withheld. A client resends a query to another peer after 250 ms.
+*Stolen* is time that the hypervisor withheld. Unless a section says otherwise, a client resends a query to another peer after 250 ms.
 
 **The limits** are estimates. Founding: 8 doublings of the range count at about 2 s each, for an election and a few commits. A load: [the floor of a row](sealed-rows.md#the-floor), 50 µs with 5 copies and 155
 with 20, on the cores that were not stolen. A query: two round trips, one to the entry peer and one to the ranges, and 2 ms of CPU in sequence. The highest query rate: 0.5 ms of kernel and 0.2 of messages
 for each of 19 ranges, on those cores.
 
+## One region, release 0.6.0: 1,000 peers on 100 two-core hosts (93a9de11)
+
+180 ranges in groups of 5, 250M `embedding` rows with realistic metadata, a round trip of 20 ms, and Python 3.14. Each stage is 60 s of 500 writes and 5,000 harvested rows a second, which the harvest
+always got. All but the last have 50% churn an hour. No query was resent. None of 1,388 checked answers was wrong. A peer took 338 MiB, and at most 584.
+
+| Phase | Took | Limit | Half; 90%; last | Peers' CPU; other CPU; stolen; disk; idle, % | Why the last were last |
+|---|---|---|---|---|---|
+| Founding, after the first host | 39 s | 15 s | 38; 39; 39 s | | Groups split in turn. |
+| Load | 665 s: 376,000 rows/s | 69 s | The loaders: half at 647 s, the last at 665 s | 46; 20; 7; 1; 27 | Each batch needs every range. The busiest host was 10% idle. |
+| 750 queries/s, two stages | p50 68 and 58 ms; p99 165 and 141 ms; no miss | 42 ms | | 18; 13; 8; 0; 61 | Hosts with up to 44% stolen |
+| A crowd of 2,500/s, two stages | p50 104 and 94 ms; p99 247 and 237 ms; 0.003 and 0.04% missed | No miss | | 36; 22; 7; 0; 35 | The same. The busiest host was 18% idle, against 4% before delegation. |
+| 750 queries/s, with a host destroyed | p50 64 ms; p99 179 ms; 0.31% missed | No miss | | 22; 14; 8; 0; 55 | 138 of the 140 misses were timeouts. Its 10 ranges had 5 voters again after 40 s. |
+
+Those timeouts were probably queries sent to the destroyed host itself, which had 1% of the URLs: this run's load generator waits 3 s and tries no other peer. With resends, the run below missed 0.004%.
+The generator does not record a miss's URL, so that is not proven.
+
+What remains is the cost of a row, at ten times the floor, and a query's second round: under load, a peer stops predicting the radius.
+
 ## Four regions: 252 peers on 28 two-core hosts (bec95527)
 
-46 ranges in groups of 5 to 7, with 5M realistic rows, and round trips of 20 to 160 ms. One region was cut off for 80 s. The figures are the other three's, and none of 1,475 checked answers was wrong.
+46 ranges in groups of 5 to 7, with 5M realistic rows, and round trips of 20 to 160 ms. One region was cut off for 80 s. No query was resent. The figures are the other three's, and none of 1,475 checked answers was wrong.
 
 | Load | Before: p99; misses | While it is cut off | At its return |
 |---|---|---|---|
