@@ -3,7 +3,9 @@ import asyncio
 import pytest
 
 from tests.support.simulation.cpu import Costs, Processor
+from tests.support.simulation.health_steps import get_voters
 from tests.support.simulation.host import Host
+from tests.support.simulation.script import define_script_test
 from tests.support.simulation.selftest_harness import run_in_simulator
 
 
@@ -69,3 +71,16 @@ def test_lag_or_pause_keeps_the_order_of_events_that_wait_for_a_core(is_paused, 
         assert indices == [0, 1, 2]
 
     check_order()
+
+
+@define_script_test(5)
+async def test_cost_of_a_table_export_keeps_the_clock_a_python_float(controller):
+    """No message with a NumPy scalar can be encoded, and peers send their clock readings."""
+    node = get_voters(controller)[0]
+    node.process.set_cpu_share(1.0)
+
+    async def export_table():
+        return list(node.replica.state.table.capture().export_batches())
+
+    assert await node.process.run(export_table())
+    assert type(node.process.busy_until) is float

@@ -101,7 +101,8 @@ def charge_table_operations(scheduler):
         return upsert(table, batch, *arguments)
 
     def export_and_charge(capture):
-        row_count = sum(np.count_nonzero(span.states) for span in capture.spans)
+        # A NumPy scalar would spread to the virtual clock, and from there into messages.
+        row_count = sum(int(np.count_nonzero(span.states)) for span in capture.spans)
         scheduler.current_process.charge_operation("copied_row", row_count)
         yield from export_batches(capture)
 
