@@ -353,3 +353,4 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 9.50 [Two earlier handovers kept a starved leader in its role](bug-9.50-earlier-handovers-keep-a-starved-leader.md)
 - 9.51 [A learner moved between two groups for ever](bug-9.51-learner-moves-back-and-forth.md)
 - 9.52 [A restored voter of 3 voted twice in one term](bug-9.52-restored-voter-of-three-votes-twice.md)
+- 9.53 [A write stalls for over 10 s beside two workers behind an MTU black hole](bug-9.53-black-hole-with-two-workers.md)
