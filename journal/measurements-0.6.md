@@ -90,3 +90,29 @@ At 42 ms a query, the mean peer uses 63% of the one core that it can use. Why th
 
 `benchmarks/wide_search.py` at a load average of 70, as the median of 5 passes in ms of CPU: 6.44 (5.97 to 6.85); 5.2 with 32 queries a pass; 3.9 and 2.63 with a radius. faiss flat took 41.1, so the ratio is 0.16.
 Qdrant Edge took 50.6 for an exact search, and 1.06 with HNSW at a recall of 97.0%. No Qdrant server was measured.
+
+## Query rate and CPU on 1,000 peers
+
+`benchmarks/one_machine.sh` at 67d5a30e and at 0.5.0, with 12.5M rows, `SAMPLE_SIZE=100000`, one load generator for both, and `STAGE_OPTIONS="--warmup 3 --duration 10 --check 300"`.
+Its step `queries` was edited to run 1,000 (`embedding`) or 3,000 (`topics`) queries a second twice, and then 10 as the idle level. The columns ran in this order, once each. No checked answer was wrong.
+
+Six runs of a fifth of the size would have taken as long. We rejected them: writes and hedges now depend on how busy the whole host is, which rings pinned to a few cores do not reproduce, and a hot topic needs 50 ranges.
+
+| | `topics`, 0.5.0 | `topics`, now | `embedding`, 0.5.0 | `embedding`, now |
+|---|---|---|---|---|
+| Most cores stolen in a stage | 1.8 | 3.8 | 0.02 | 0.03 |
+| Start, s; load, rows a second | 52; 56,500 | 115; 62,700 | 57; 61,700 | 64; 89,600 |
+| PSS after the load, MiB: mean; largest; mean at the end | 77; 101; 73 | 87; 169; 81 | 77; 100; 72 | 87; 148; 81 |
+| First stage with writes: query p99; write p99; cores | 7.2 ms; 16 ms; 14.3 | 177 ms; 22.7 s; 26.6 | 11 ms; 17 ms; 12.1 | 114 ms; 16.4 s; 21.9 |
+| Two more at peak load: query p99; write p99, ms | 7.0, 6.8; 16, 14 | 7.3, 6.9; 90, 901 | | |
+| Cores for queries alone; idle | 7.70, 7.03; 1.83 | 6.24, 6.90; 2.46 | 9.21, 10.52; 2.08 | 7.03, 6.94; 1.95 |
+| CPU a query, ms | 1.96; 1.74 | 1.27; 1.49 | 7.2; 8.5 | 5.1; 5.1 |
+| Peers contacted: mean; p99 | 2.4; 8 | 1.9; 8 | 14.6; 31 | 11.4; 24 |
+| Highest rate under 300 ms; the next, and its misses | 6,000; 7,000, 0.95% | 9,000; 10,500, 3.7% | 1,250; 1,500, 2.8% | 3,000; 3,500, 5.1% |
+| Hot topic: busiest peer over the mean; p99 | | 4.66; 10 ms | | |
+
+[rates.csv](../benchmarks/results/rates.csv) has every rate. The high idle level of the second column flatters its CPU a query: with 0.5.0's, the ratio is 0.86 instead of 0.74.
+Presorted `cKDTree` took 1.01, 1.00 and 1.07 ms a query on `topics`, and 13.6, 13.1 and 14.3 on `embedding`, on one thread.
+
+**The first stage was a surprise.** In both runs, writes took over 15 s just after the ring had settled, and were normal a stage later. The peers used 10 more cores than usual, so merges and index builds were probably
+still running on the one disk. That was not isolated.

@@ -96,7 +96,7 @@ topicring bench --peers 100 --descriptors 12500000 --batch-size 10000 --settle-t
 python benchmarks/plot_rates.py     # needs matplotlib
 ```
 
-![Latency and goodput against the offered query rate](../docs/images/rates.png)
+Release 0.5.0 has the plot in docs/images/rates.png, and its data in benchmarks/results/rates.csv.
 
 ### Alternatives
 
