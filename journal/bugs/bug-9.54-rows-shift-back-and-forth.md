@@ -13,3 +13,6 @@
   | 2,899, 1,770, 1,575 | 3,517, 1,364, 1,364 | 5, 8, 7 | 1, 1, 2 | 135 rows, from the second range to the third |
   | 2,899, 1,593, 1,752 | The same | The same | 1, 2, 1 | 252 rows, from the third range to the second |
 - **Test.** `tests/unit/balancing/test_awaited_split.py` is expected to fail.
+- **Remedy.** In replays of the seed, 3 or 5 new peers ended the cycle, and 1 did not.
+- **A possible fix.** `_compute_excess` returns 0 for a range that is over 60% full and lacks the members for its split. Enabled during the cycle, that made the seed pass.
+  It was not taken, because it changes the plans of bulk loads on unequal peers, which were not measured with it.
