@@ -116,3 +116,22 @@ Presorted `cKDTree` took 1.01, 1.00 and 1.07 ms a query on `topics`, and 13.6, 1
 
 **The first stage was a surprise.** In both runs, writes took over 15 s just after the ring had settled, and were normal a stage later. The peers used 10 more cores than usual, so merges and index builds were probably
 still running on the one disk. That was not isolated.
+
+## The CPU of writes
+
+`benchmarks/group_writes.py --seconds 15` and `bulk_load.py`, with both releases at the same time on 8 cores each. The host was not busy, so writes had their short hold.
+
+| ms of CPU a second, beside 120 queries | 0.5.0 | 59856bd6 | Ratio above 0.5.0's queries |
+|---|---|---|--:|
+| Only the queries, first stage | 146; 151; 145 | 171; 180; 171 | |
+| The same, last stage | 140; 151; 135 | 161; 185; 164 | |
+| 25 single writes | 444; 406; 407 | 355; 355; 345 | 0.77 |
+| 500 single writes | 4,058; 3,836; 3,928 | 1,247; 1,236; 1,209 | 0.28 |
+| 1/50 of the re-harvest | 520; 444; 436 | 354; 248; 258 | 0.40 |
+
+| µs of CPU a bulk realistic row | 0.5.0 | 59856bd6 | Ratio |
+|---|---|---|--:|
+| 5 copies of 500,000 | 260; 231; 233 | 196; 180; 177 | 0.77 |
+| 20 copies of 250,000 | 879; 721; 756 | 614; 563; 557 | 0.75 |
+
+The queries alone, on one range of 50,000 rows with k = 2, cost a fifth more than in 0.5.0. [We had blamed](write-batching.md#against-release-050) merges after the load, but the last stage shows it too. The cause was not isolated.
