@@ -192,3 +192,14 @@ Each campaign was stopped early, because the code had changed under it.
 | 57b0549c, after the fix of 9.1 | From 820001 | 1,505 of 1,506 | 820874 needed `recover` with 5 voters. Two were wiped, a third quarantined its replica because its disk had no space for a retained copy, and then all hosts lost power. A retained copy is now made of links; that seed was not replayed with them. |
 | 7a466954, on format 4 | From 823001 | 326 of 326 | |
 | a732a2a7 | From 824001 | 566 of 568 | In 824339 and 824454, a peer never rejoined, because the simulated disk limit left out the losing side's quarantined copy, which stays by design. The limit now includes it, and both pass. |
+
+## The campaign of release 0.6
+
+These are the first failures of the seeds from 1000001, on 93a9de11. Each run ended at its failure, and no checker had reported a loss or a wrong answer until then.
+
+| Seed | Cause |
+|---|---|
+| 1000068 | [Three waits in series beside an MTU black hole](bugs/bug-9.53-black-hole-with-two-workers.md) |
+| 1000393 | A fault of the simulator. It charged the cost of a table export as a NumPy scalar, which spread to the virtual clock, and then into a message that could not be encoded. The seed passes with the fix. |
+| 1000520 | [Two ranges shifted the same rows back and forth](bugs/bug-9.54-rows-shift-back-and-forth.md) |
+| 1001042 | [A regrouping merge undid each split](bugs/bug-9.55-regrouping-merge-repeats.md) |

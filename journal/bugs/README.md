@@ -355,3 +355,4 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 9.52 [A restored voter of 3 voted twice in one term](bug-9.52-restored-voter-of-three-votes-twice.md)
 - 9.53 [A write stalls for over 10 s beside two workers behind an MTU black hole](bug-9.53-black-hole-with-two-workers.md)
 - 9.54 [Two nearly full ranges shift the same rows back and forth](bug-9.54-rows-shift-back-and-forth.md)
+- 9.55 [A range splits and merges again about every 40 s](bug-9.55-regrouping-merge-repeats.md)
