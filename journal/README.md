@@ -143,6 +143,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [The audit of faults that need no operator, before release 0.6](audit-0.6-losses.md)
 - [The audit of storage, writes and queries, before release 0.6](audit-0.6-storage-and-writes.md)
 - [The audit of unequal peers, workers and gateways, before release 0.6](audit-0.6-unequal-peers.md)
+- [The audit of release 0.6.0](audit-0.6.md)
 - [The code, read against what it relies on](dependency-review.md)
 - [A second reading of the last changes before release 0.6](review-0.6.md)
 - [Fault runs of release 0.3.0 on separate machines](fault-runs-0.3.md)
