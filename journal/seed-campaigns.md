@@ -195,7 +195,7 @@ Each campaign was stopped early, because the code had changed under it.
 
 ## The campaign of release 0.6
 
-These are the first failures of the seeds from 1000001, on 93a9de11. Each run ended at its failure, and no checker had reported a loss or a wrong answer until then.
+Of 2,734 seeds from 1000001, on 93a9de11, 5 failed. The campaign was stopped before its planned 5,000. Each run ended at its failure, and no checker had reported a loss or a wrong answer until then.
 
 | Seed | Cause |
 |---|---|
@@ -203,3 +203,4 @@ These are the first failures of the seeds from 1000001, on 93a9de11. Each run en
 | 1000393 | A fault of the simulator. It charged the cost of a table export as a NumPy scalar, which spread to the virtual clock, and then into a message that could not be encoded. The seed passes with the fix. |
 | 1000520 | [Two ranges shifted the same rows back and forth](bugs/bug-9.54-rows-shift-back-and-forth.md) |
 | 1001042 | [A regrouping merge undid each split](bugs/bug-9.55-regrouping-merge-repeats.md) |
+| 1002462 | Ranges or members kept changing for 600 s, as in the two seeds above. It was not diagnosed. |
