@@ -18,8 +18,8 @@ async def test_previous_release_refuses_a_directory_after_one_start(tmp_path, ha
     async with open_disk(tmp_path) as disk:
         expected = has_replica and await read_state(disk)
     with (
-        mock.patch.object(records, "FORMAT_VERSION", 3),
-        pytest.raises(UnsupportedFormatError, match="version 4"),
+        mock.patch.object(records, "FORMAT_VERSION", 4),
+        pytest.raises(UnsupportedFormatError, match="version 5"),
     ):
         async with open_disk(tmp_path):
             pass

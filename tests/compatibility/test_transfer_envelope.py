@@ -12,7 +12,7 @@ def test_previous_release_decodes_a_snapshot_transfer(monkeypatch):
         7, CapturedState(snapshot.point, ListCapture(snapshot.chunks, {})), 0.0
     )
     data = source.read_part(0, transfer.MAX_PART_BYTES)[0].data
-    monkeypatch.setattr(records, "FORMAT_VERSION", 3)
+    monkeypatch.setattr(records, "FORMAT_VERSION", 4)
     label = transfer.format_transfer_label(7)
     received = ChunkStream(label, lambda offset, count: data[offset : offset + count], len(data))
     assert list(received) == snapshot.chunks

@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-RELEASE_COMMITS = {"0.3.0": "53c840f", "0.4.0": "541bfb5", "0.5.0": "53e8e9d"}
-PREVIOUS_RELEASE = "0.5.0"
+RELEASE_COMMITS = {"0.3.0": "53c840f", "0.4.0": "541bfb5", "0.5.0": "53e8e9d", "0.6.0": "533d0e89"}
+PREVIOUS_RELEASE = "0.6.0"
 
 _REPOSITORY = Path(__file__).parents[2]
 _RELEASE_DIRECTORY = _REPOSITORY / ".releases"

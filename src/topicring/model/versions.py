@@ -2,5 +2,6 @@
 
 from typing import Final
 
-# Release 0.5.0 has version 5, and must receive nothing that was added in this one.
 PROTOCOL_VERSION_6: Final = 6
+# Release 0.6.0 has version 6, and must receive nothing that was added in this one.
+PROTOCOL_VERSION_7: Final = 7

@@ -9,8 +9,8 @@ import xxhash
 
 from topicring.storage.errors import CorruptDataError, UnsupportedFormatError
 
-FORMAT_VERSION = 4
-# The default: 0.5.0 reads the transfers and the watermark of this release.
+FORMAT_VERSION = 5
+# The default: 0.6.0 reads the transfers and the watermark of this release.
 RECORD_VERSION = 2
 # Level 1 adds entropy coding, which doubles the time and saves under a tenth of keys and vectors.
 COMPRESSION_LEVEL = -1

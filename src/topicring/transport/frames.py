@@ -4,11 +4,11 @@ import struct
 from collections.abc import Callable
 from typing import Final
 
-from topicring.model.versions import PROTOCOL_VERSION_6
+from topicring.model.versions import PROTOCOL_VERSION_7
 
 # Two peers link if their ranges of versions overlap.
-MIN_PROTOCOL_VERSION: Final = PROTOCOL_VERSION_6 - 1
-PROTOCOL_VERSION: Final = PROTOCOL_VERSION_6
+MIN_PROTOCOL_VERSION: Final = PROTOCOL_VERSION_7 - 1
+PROTOCOL_VERSION: Final = PROTOCOL_VERSION_7
 # Fits the largest reply: a page of 10,000 descriptors with maximal sources and metadata.
 MAX_FRAME_BYTES: Final = 64 << 20
 
