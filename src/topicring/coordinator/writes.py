@@ -309,6 +309,8 @@ class _RoutedWrite:
 class _SpanWrite:
     """The attempts to write consecutive rows. It splits whenever they span several routes."""
 
+    _leader_timer: asyncio.TimerHandle
+
     def __init__(self, write: _RoutedWrite, rows: range, may_be_written: bool = False) -> None:
         self._write = write
         self._context = write.context
@@ -432,6 +434,7 @@ class _SpanWrite:
                 )
                 return True
         except TopicringError as error:
+            error.__traceback__ = None  # It refers to this frame, which refers to it by `call`.
             traced.failure = error.code
             self._record_failure(peer, error)
             # A retry would have less time, and would send the rows again to a congested leader.
@@ -476,21 +479,23 @@ class _SpanWrite:
         self, peer: PeerInfo, call: asyncio.Future[WriteResult]
     ) -> WriteResult:
         """Abandon `call` once `peer` has a successor: a slow link never counts as stalled."""
-        timer: asyncio.TimerHandle
-
-        def check_leader() -> None:
-            nonlocal timer
-            route = self._find_route()
-            if route and route.record.get_leader() not in (None, peer):
-                fail_future(call, NoReplyError("the range has another leader now"))
-            else:
-                timer = self._context.loop.call_later(LEADER_CHECK_INTERVAL, check_leader)
-
-        timer = self._context.loop.call_later(LEADER_CHECK_INTERVAL, check_leader)
+        self._schedule_leader_check(peer, call)
         try:
             return await call
         finally:
-            timer.cancel()
+            self._leader_timer.cancel()
+
+    def _schedule_leader_check(self, peer: PeerInfo, call: asyncio.Future[WriteResult]) -> None:
+        # A closure that rescheduled itself would be a reference cycle, which retains the batch.
+        call_later = self._context.loop.call_later
+        self._leader_timer = call_later(LEADER_CHECK_INTERVAL, self._check_leader, peer, call)
+
+    def _check_leader(self, peer: PeerInfo, call: asyncio.Future[WriteResult]) -> None:
+        route = self._find_route()
+        if route and route.record.get_leader() not in (None, peer):
+            fail_future(call, NoReplyError("the range has another leader now"))
+        else:
+            self._schedule_leader_check(peer, call)
 
     def _record_failure(self, peer: PeerInfo, error: TopicringError) -> None:
         self._locator.record_failure(peer, error)

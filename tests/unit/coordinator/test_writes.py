@@ -1,4 +1,5 @@
 import asyncio
+import gc
 from unittest import mock
 
 import pytest
@@ -12,6 +13,7 @@ from tests.support.fake_coordinator import (
     get_elapsed_time,
     run_in_virtual_time,
 )
+from topicring.coordinator.writes import _RoutedWrite
 from topicring.model.batch import build_batch
 from topicring.model.errors import (
     ClockSkewError,
@@ -228,3 +230,19 @@ async def test_refusal_of_a_congested_leader_is_final_unless_an_attempt_may_have
     for index in range(1, 5):
         exchange.endpoint.scripts[f"g0-{index}"] = [OverloadedError(CONGESTION_MESSAGE)]
     assert await register_rows(exchange, [0]) == [APPLIED]
+
+
+@pytest.mark.parametrize("fault", [None, OverloadedError(CONGESTION_MESSAGE), SILENT])
+@run_in_virtual_time
+async def test_finished_write_frees_its_batch_without_garbage_collection(fault):
+    exchange = FakeExchange(1)
+    exchange.endpoint.delays.default_factory = lambda: 0.8  # The leader is checked meanwhile.
+    exchange.endpoint.scripts["g0-0"] = [fault]
+    gc.collect()
+    gc.disable()
+    try:
+        await register_rows(exchange, range(100))
+        await asyncio.sleep(0.001)
+        assert not [value for value in gc.get_objects() if type(value) is _RoutedWrite]
+    finally:
+        gc.enable()
