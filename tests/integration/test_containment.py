@@ -30,13 +30,10 @@ from topicring.model.errors import (
     ForbiddenError,
     QuotaExceededError,
     UnauthenticatedError,
-    UnavailableError,
 )
 from topicring.model.request_id import add_request_scope, generate_request_id
 from topicring.protocol.replica_messages import (
     AUTHORIZED_WRITE,
-    WRITE,
-    AuthorizedWriteRequest,
     Deletion,
     Registration,
     WriteRequest,
@@ -46,15 +43,12 @@ from topicring.trust.authority import Authority
 
 def send_write(credentials, peer, write, token):
     """Call `peer` as an entry peer that has checked nothing."""
-    method, request = WRITE, WriteRequest(write, 20.0, True)
-    if token is not None:
-        request = AuthorizedWriteRequest(write, 20.0, True, token=token, entry_peer="faulty-1")
-        method = AUTHORIZED_WRITE
+    request = WriteRequest(write, 20.0, True, token=token, entry_peer="faulty-1")
 
     async def call_peer():
         async with open_endpoint(credentials, 60.0) as endpoint:
             hello = await endpoint.identify(peer.address, 30.0)
-            return await endpoint.call(hello.peer, method, request, 30.0)
+            return await endpoint.call(hello.peer, AUTHORIZED_WRITE, request, 30.0)
 
     return asyncio.run(call_peer())
 
@@ -80,7 +74,6 @@ def test_leader_refuses_writes_that_their_token_does_not_permit(tmp_path):
                 (Deletion(generate_id(None), key, None), token, ForbiddenError),
                 (Deletion(generate_id("owner"), key, "owner"), expired_token, UnauthenticatedError),
                 (Deletion(generate_id(None), key, None), "", UnauthenticatedError),
-                (Deletion(generate_id(None), key, None), None, UnavailableError),
             ):
                 with pytest.raises(error_type, match="token"):
                     send_write(credentials, follower, write, sent_token)

@@ -9,7 +9,7 @@ from tests.support.batches import get_payload
 from tests.support.simulation.script import define_script_test
 from topicring.coordinator.source_deletion import SourceSelector
 from topicring.model.batch import build_batch, build_row
-from topicring.model.errors import ForbiddenError, UnauthenticatedError, UnavailableError
+from topicring.model.errors import ForbiddenError, UnauthenticatedError
 from topicring.model.keys import sort_unique_keys
 from topicring.model.request_id import add_request_scope, generate_request_id
 from topicring.model.source_markers import compute_marker_key
@@ -17,8 +17,6 @@ from topicring.protocol.commands import AttributedWrite
 from topicring.protocol.replica_messages import (
     AUTHORIZED_WRITE,
     MARKER_PUBLISHER,
-    WRITE,
-    AuthorizedWriteRequest,
     Deletion,
     Registration,
     RowOutcome,
@@ -41,15 +39,12 @@ class EntryPeer:
         runtime = self.node.peer.runtime
         return add_request_scope(generate_request_id(runtime.get_wall_time(), runtime.rng), scope)
 
-    async def send_write(self, write, token=None):
-        """Return the reply or the error. Without a token, use the method of protocol version 5."""
-        method, request = WRITE, WriteRequest(write, 2.0, True)
-        if token is not None:
-            request = AuthorizedWriteRequest(write, 2.0, True, token=token, entry_peer="entry")
-            method = AUTHORIZED_WRITE
+    async def send_write(self, write, token):
+        """Return the reply or the error."""
+        request = WriteRequest(write, 2.0, True, token=token, entry_peer="entry")
 
         async def call_follower():
-            call = self.node.peer.endpoint.call(self.follower.info, method, request, 3.0)
+            call = self.node.peer.endpoint.call(self.follower.info, AUTHORIZED_WRITE, request, 3.0)
             return (await asyncio.gather(call, return_exceptions=True))[0]
 
         return await self.node.process.run(call_follower())
@@ -79,7 +74,6 @@ async def test_token_changes_nothing_of_another_publisher(controller):
         Deletion(own_id[:16], key, ""),  # A record without a scope matches every publisher.
     ):
         assert isinstance(await entry.send_write(write, "other"), ForbiddenError), write
-    assert isinstance(await entry.send_write(Deletion(own_id, key, None)), UnavailableError)
     assert get_payload(await entry.node.process.run(_get_row(entry)), 0) == stored
 
 

@@ -128,17 +128,3 @@ async def test_delegate_that_misses_a_range_causes_no_partial_answer(ring):
         await asyncio.sleep(TIMEOUT)
     assert (len(answer.hits), answer.missing) == (K, [])
     assert delegate.peer.coordinator.admission.cost == 0
-
-
-def test_peers_of_the_previous_release_are_no_delegates():
-    async def send_queries(controller):
-        ring = BusyRing(controller)
-        ring.entry = next(node for node in controller.exchange.nodes.values() if node.version == 6)
-        await asyncio.sleep(LINK_SETUP_DURATION)
-        with ring.occupy_hosts([ring.entry]):
-            assert await ring.count_delegations(WARM_UP_QUERY_COUNT) == 0
-        assert ring.entry.peer.endpoint.overload.lag_level > 0
-
-    older_names = [f"p{index}" for index in range(1, 5 * RANGE_COUNT)]
-    options = {"dimensions": 8, "uniform_fraction": 1.0, "older_names": older_names}
-    run_script(send_queries, [5] * RANGE_COUNT, **options)

@@ -12,7 +12,6 @@ from tests.support.simulation.run import apply_load, run_scenario, start_ring
 from tests.support.simulation.scenario import generate_scenario
 from tests.support.simulation.script import define_script_test
 from topicring.model.errors import UnavailableError
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.replica_messages import CHECK_DELETIONS, DeletionCheckRequest, LogPosition
 
 SEED_COUNT = int(os.environ.get("TOPICRING_LISTING_SEEDS", "2"))
@@ -122,38 +121,6 @@ def test_recovery_counts_as_a_deletion_by_every_publisher(monkeypatch):
         harness.destroy_nodes([node for node in nodes if node is not survivor])
         await harness.recover_ranges(survivor)
         assert (await checker.check_deletions(positions, survivor)).publishers is None
-
-
-def test_ring_with_a_peer_of_protocol_5_gives_no_positions(monkeypatch):
-    harness = RecoveryHarness(0, monkeypatch)
-    harness.exchange.older_names.add("p1")
-
-    @harness.run_test
-    async def run_steps():
-        [nodes] = await harness.start_groups(1)
-        assert min(node.info.version for node in nodes) < PROTOCOL_VERSION_6
-        checker = ListingChecker(harness.exchange, harness.client)
-        check = await checker.check_deletions({}, max(nodes, key=lambda node: node.info.version))
-        assert (check.positions, check.publishers) == (None, None)
-
-
-def test_check_waits_for_the_records_of_a_ring_that_was_just_upgraded(monkeypatch):
-    harness = RecoveryHarness(0, monkeypatch)
-    harness.exchange.older_names.add("p1")
-
-    @harness.run_test
-    async def run_steps():
-        [nodes] = await harness.start_groups(1)
-        node = min(nodes, key=lambda node: node.info.version)
-        node.version = PROTOCOL_VERSION_6
-        node.kill()
-        node.start()
-        await harness.exchange.wait_until(
-            lambda: node.peer and node.peer.gossip.range_map.routes, 0.001
-        )
-        assert node.peer.gossip.range_map.routes[0].record.protocol_version < PROTOCOL_VERSION_6
-        check = node.peer.coordinator.check_deletions(None, [], False, 20.0)
-        assert (await node.process.run(check)).positions
 
 
 def run_listings_under_faults(seed):

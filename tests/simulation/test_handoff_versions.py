@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from tests.support.simulation.script import run_script
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.steps import Abort, Reserve
+from topicring.transport.frames import PROTOCOL_VERSION
 
 
 @pytest.mark.parametrize(("peer_count", "older_count"), [(10, 1), (10, 4), (10, 5), (11, 1)])
@@ -17,7 +17,7 @@ def test_older_learners_return_to_their_group_after_an_aborted_split(peer_count,
         await controller.begin_handoff("split", group_id)
         await controller.wait_for_step(Reserve)
         leader = controller.get_voters(group_id)[0]
-        assert leader.replica.log.configuration.version < PROTOCOL_VERSION_6
+        assert leader.replica.log.configuration.version < PROTOCOL_VERSION
         leader.kill()
         leader.start()
         await controller.wait_for_step(Abort)

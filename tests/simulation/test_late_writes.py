@@ -17,10 +17,10 @@ from topicring.model.errors import (
 from topicring.model.request_id import add_request_scope, generate_request_id
 from topicring.protocol.replica_messages import (
     AUTHORIZED_WRITE,
-    AuthorizedWriteRequest,
     DeadlinePassed,
     Deletion,
     RowOutcome,
+    WriteRequest,
 )
 from topicring.replica.state import history, record_run
 
@@ -230,7 +230,7 @@ async def test_relay_keeps_the_deadline(controller):
     deletion = Deletion(writer.request_id, writer.key, None)
 
     async def call_follower():
-        request = AuthorizedWriteRequest(deletion, 2.0, may_relay=True, start_deadline=deadline)
+        request = WriteRequest(deletion, 2.0, may_relay=True, start_deadline=deadline)
         return await writer.node.peer.endpoint.call(
             writer.follower.info, AUTHORIZED_WRITE, request, 3.0
         )

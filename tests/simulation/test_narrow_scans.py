@@ -2,14 +2,10 @@
 
 from unittest import mock
 
-import pytest
-
-from tests.support.simulation.recovery_harness import RecoveryHarness
 from tests.support.simulation.script import define_script_test
 from topicring.coordinator import scan
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE_START, increment_key
 from topicring.model.batch import DescriptorBatch, compute_payload_digests
-from topicring.model.errors import UnavailableError
 from topicring.model.keys import split_keys
 
 
@@ -56,17 +52,3 @@ async def test_digests_and_lookups_equal_the_listing_before_and_after_a_merge(co
     await compare_listings(None)
     await controller.complete_handoff("merge", *group_ids[:2])
     await compare_listings(publisher)
-
-
-def test_ring_with_a_peer_of_protocol_5_lists_no_digests(monkeypatch):
-    harness = RecoveryHarness(0, monkeypatch)
-    harness.exchange.older_names.add("p1")
-
-    @harness.run_test
-    async def run_steps():
-        [nodes] = await harness.start_groups(1)
-        node = max(nodes, key=lambda node: node.info.version)
-        listing = node.peer.coordinator.list_digests(KEY_SPACE_START, 10, None, 5.0, False)
-        assert await node.process.run(listing) == (None, None)
-        with pytest.raises(UnavailableError, match="protocol version 5"):
-            await node.process.run(node.peer.coordinator.get_descriptors([bytes(48)], 5.0, False))

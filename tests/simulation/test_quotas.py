@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from tests.support.simulation.script import define_script_test
-from topicring.coordinator.quotas import BURST_SECONDS, CHARGE_ROWS, Charge
+from topicring.coordinator.quotas import BURST_SECONDS, Charge
 from topicring.model.errors import (
     OverloadedError,
     QuotaExceededError,
@@ -174,22 +174,6 @@ async def test_refund_after_a_count_frees_no_quota(controller):
     await asyncio.sleep(1)
     with pytest.raises(QuotaExceededError):
         await charge_rows(Charge("lab", 5, 10, 0), 5)
-
-
-@define_script_test(5)
-async def test_charge_without_a_receipt_uses_the_same_account(controller):
-    """Release 0.5.0 calls `CHARGE_ROWS` on a peer whose record still has protocol version 4."""
-    quota_owner, caller, *_ = list_nodes(controller)
-    charge = Charge("lab", 10 * BURST_SECONDS, 0, 10)
-
-    async def send_charge():
-        return await caller.peer.endpoint.call(quota_owner.info, CHARGE_ROWS, charge, 5.0)
-
-    assert await caller.process.run(send_charge()) is True
-    with pytest.raises(OverloadedError, match="write rate of 10"):
-        await caller.process.run(send_charge())
-    with pytest.raises(OverloadedError, match="write rate of 10"):
-        await caller.peer.coordinator.charge_rows(charge, 5)
 
 
 @define_script_test(5, 5)

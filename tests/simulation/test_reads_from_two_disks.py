@@ -7,11 +7,8 @@ import pytest
 
 from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys
 from tests.support.simulation.script import run_script
-from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
-from topicring.model.query import Query
 from topicring.protocol.commands import Eviction, FloorCorrection, StrictEviction
-from topicring.protocol.replica_messages import HITS_DECODER, SELECT, SelectRequest
 from topicring.recovery.service import _confirm_leadership
 
 
@@ -197,25 +194,6 @@ def test_only_reads_that_a_write_on_two_disks_could_change_are_partial(is_deleti
         assert await client.get_descriptor(key, second) is not is_deletion
 
     run_script(script, [3], request_rate=0.001, dimensions=dimensions)
-
-
-def test_reply_to_select_ends_before_the_first_query_that_the_write_could_change():
-    """Release 0.5.0 calls `SELECT` on a peer whose record still has protocol version 4."""
-
-    async def script(controller):
-        key, far_key, (leader, second, third) = await apply_write_on_two_disks(controller, False)
-        vectors = map(controller.client.history.get_vector, (far_key, key, far_key))
-        queries = [(Query(vector.tobytes(), 1), 0) for vector in vectors]
-        request = SelectRequest(KEY_SPACE, queries, {0: ()}, (0, 0), 3.0)
-
-        async def send_request():
-            return await second.peer.endpoint.call(leader.info, SELECT, request, 3.0)
-
-        [encoded_hits] = (await second.process.run(send_request())).hits
-        assert [hit_key for _, hit_key, _ in HITS_DECODER.decode(encoded_hits)] == [far_key]
-        third.start()
-
-    run_script(script, [3], request_rate=0.001)
 
 
 def test_checkpoint_does_not_make_a_write_on_two_disks_readable():

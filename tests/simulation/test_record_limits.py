@@ -23,7 +23,7 @@ from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.replica.space import IDLE_CHECK_PERIOD, SpaceMonitor
 from topicring.replica.state import history
 from topicring.replica.state.record_run import PART_MEMORY_BYTES, ROW_MEMORY_BYTES
-from topicring.replica.writes import checks, record_limits
+from topicring.replica.writes import record_limits
 
 REQUEST_BYTES = PART_MEMORY_BYTES + ROW_MEMORY_BYTES
 
@@ -80,7 +80,7 @@ async def check_share(controller, row_count):
 
 
 @contextlib.contextmanager
-def limit_records(has_older_member, request_count, row_count):
+def limit_records(request_count, row_count):
     """Leave room for that many records, by the voters' memory or by the limits of release 0.5.0."""
 
     def find_free_bytes(space):
@@ -91,34 +91,25 @@ def limit_records(has_older_member, request_count, row_count):
     with contextlib.ExitStack() as stack:
         stack.enter_context(mock.patch.object(record_limits, "GUARANTEED_BYTES", 0))
         stack.enter_context(mock.patch.multiple(history, SOFT_REQUEST_LIMIT=1, SOFT_ROW_LIMIT=10))
-        if has_older_member:
-            limits = {"HARD_REQUEST_LIMIT": request_count, "HARD_ROW_LIMIT": row_count}
-            stack.enter_context(mock.patch.multiple(history, **limits))
-            stack.enter_context(mock.patch.object(checks, "PROTOCOL_VERSION_6", 7))
-        else:
-            patch = mock.patch.object(SpaceMonitor, "find_free_record_bytes", find_free_bytes)
-            stack.enter_context(patch)
+        patch = mock.patch.object(SpaceMonitor, "find_free_record_bytes", find_free_bytes)
+        stack.enter_context(patch)
         yield
 
 
-@pytest.mark.parametrize("has_older_member", [False, True])
 @pytest.mark.parametrize(("request_count", "row_count"), [(10**6, 500), (10, 1)])
-def test_limit_refuses_only_the_publisher_that_reached_it(
-    has_older_member, request_count, row_count
-):
+def test_limit_refuses_only_the_publisher_that_reached_it(request_count, row_count):
     async def script(controller):
         used_count = Publisher(controller, "lab").leader.replica.state.history.request_count
-        with limit_records(has_older_member, used_count + request_count, 5000):
+        with limit_records(used_count + request_count, 5000):
             await check_share(controller, row_count)
 
     run_script(script, (3,))
 
 
-@pytest.mark.parametrize("has_older_member", [False, True])
-def test_load_beyond_the_limit_is_slowed_and_never_refused(has_older_member):
+def test_load_beyond_the_limit_is_slowed_and_never_refused():
     async def script(controller):
         publisher = Publisher(controller, "lab")
-        with limit_records(has_older_member, 10**6, history.HARD_ROW_LIMIT // 1000):
+        with limit_records(10**6, history.HARD_ROW_LIMIT // 1000):
             await asyncio.sleep(history.RETENTION_MS / 1000)  # For the records of the initial load.
             for _ in range(300):
                 keys = publisher.generate_keys(10)

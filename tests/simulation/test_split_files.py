@@ -3,8 +3,6 @@
 import asyncio
 from unittest import mock
 
-import pytest
-
 from tests.support.simulation.script import define_script_test, run_script
 from topicring.protocol import steps
 from topicring.replica.handoff import transitions
@@ -41,21 +39,16 @@ async def test_split_links_the_files_of_its_founders(controller):
         node.reboot()
 
 
-@pytest.mark.parametrize("obstacle", ["full disk", "older release"])
-def test_split_stages_all_rows_if_one_founder_cannot_keep_them(obstacle):
+def test_split_stages_all_rows_if_one_founder_cannot_keep_them():
     keep_capture, failures = SplitRows.keep_capture, [DiskFullError("full")]
 
     async def keep_or_fail(*arguments):
-        if obstacle == "full disk" and failures:
+        if failures:
             raise failures.pop()
         await keep_capture(*arguments)
 
     async def split_group(controller):
-        version = 6 + (obstacle == "older release")
-        with (
-            mock.patch.object(SplitRows, "keep_capture", keep_or_fail),
-            mock.patch("topicring.replica.handoff.driver.PROTOCOL_VERSION_6", version),
-        ):
+        with mock.patch.object(SplitRows, "keep_capture", keep_or_fail):
             founders, staged_bytes = await split_and_count_staged_bytes(controller)
         assert staged_bytes > founders[0].replica.machine.estimate_table_size().byte_count * 0.9
 

@@ -123,13 +123,3 @@ async def test_group_does_not_shrink_below_its_grants(controller):
     assert len(get_voters(controller)) == 5
     await departure
     assert len(get_voters(controller)) == 4
-
-
-@define_script_test(5, older_names=("p4",))
-async def test_group_with_an_older_member_logs_no_grant(controller):
-    await asyncio.sleep(5)
-    nodes = [node for node in get_voters(controller) if node.name != "p4"]
-    for node in nodes:
-        decision = await node.process.run(node.peer.request_stop())
-        assert (decision.reason, decision.reserved) == (None, False)
-    assert not any(node.replica.state.stop_grants for node in nodes)

@@ -5,15 +5,14 @@ import pytest
 from tests.support.simulation.run import run_scenario
 from tests.support.simulation.scenario import build_plain_scenario
 from tests.support.simulation.scheduler import SimulationError
-from topicring.coordinator import source_deletion
+from topicring.coordinator import source_deletion, writes
 from topicring.protocol.replica_messages import GUARD_PREFIX
-from topicring.replica.writes import checks
 
 SCENARIO = build_plain_scenario(request_rate=1.0, update_share=10.0, duration=20.0)
 
 
 def test_unconditional_deletions_are_detected(monkeypatch):
-    monkeypatch.setattr(checks, "get_condition", lambda _: None)
+    monkeypatch.setattr(writes._RoutedWrite, "build_condition", lambda *_: None)
     with pytest.raises(SimulationError, match="overlapping updates left"):
         run_scenario(SCENARIO)
 

@@ -4,15 +4,11 @@ import asyncio
 import itertools
 from unittest import mock
 
-from msgspec.structs import astuple
-
 from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.script import define_script_test
 from topicring.coordinator.admission import estimate_read
-from topicring.coordinator.batch_search import _RoundPlan
 from topicring.coordinator.search import QueryAnswer
 from topicring.model.query import ClientQuery
-from topicring.protocol.replica_messages import SELECT, SelectRequest
 from topicring.replica.reads.filtered_search import FilteredSearchService
 
 
@@ -62,16 +58,3 @@ async def test_several_clients_leave_a_view_for_another(controller):
 async def test_clients_of_one_peer_have_separate_shares(controller):
     node = controller.get_voters(controller.get_group_ids()[0])[0]
     await check_light_client_is_answered(controller, 1, 2.0, [node] * 5)
-
-
-@define_script_test(5)
-async def test_peers_whose_requests_name_no_client_have_separate_shares(controller):
-    """Release 0.5.0 calls `SELECT` on a peer whose record still has protocol version 4."""
-    light_node, *heavy_nodes = controller.get_voters(controller.get_group_ids()[0])
-    build_request = _RoundPlan.build_request
-
-    def build_request_without_client(*arguments):
-        return SelectRequest(*astuple(build_request(*arguments))[:-1])
-
-    with mock.patch.multiple(_RoundPlan, method=SELECT, build_request=build_request_without_client):
-        await check_light_client_is_answered(controller, 1, 2.0, heavy_nodes, light_node)

@@ -36,10 +36,10 @@ from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.protocol.replica_messages import (
+    AUTHORIZED_WRITE,
     GET_LANDMARKS,
     SCAN,
     SEARCH,
-    WRITE,
     Deletion,
     Landmarks,
     Redirect,
@@ -298,7 +298,7 @@ class FakeExchange:
         handler = {
             SEARCH: self._search_rows,
             SCAN: self._scan_rows,
-            WRITE: self._write_rows,
+            AUTHORIZED_WRITE: self._write_rows,
             GET_LANDMARKS: self._get_landmarks,
         }
         for record in self.true_map.get_records():

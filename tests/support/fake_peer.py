@@ -19,7 +19,6 @@ from topicring.curve.interval import KEY_BYTES, KEY_SPACE, KEY_SPACE_END, Interv
 from topicring.gossip.range_map import RangeMap
 from topicring.health.survey import Survey
 from topicring.model.batch import DescriptorBatch, build_batch, compute_payload_digests
-from topicring.model.descriptor import MAX_METADATA_BYTES, VERSION_5_METADATA_BYTES
 from topicring.model.errors import UnavailableError
 from topicring.model.keys import split_keys
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
@@ -56,7 +55,6 @@ class FakeCoordinator:
         self.row_errors = []  # One is consumed for each written row; None lets the row through.
         self.durability_error = None  # Raised by a listing that needs 3 disks.
         self.request_ids = []
-        self.has_older_peer = False  # Of release 0.5.0, so that no digests are listed.
         self.fetched_keys = []
         self.cancelled = []
         self.charges = []
@@ -64,12 +62,6 @@ class FakeCoordinator:
         self.timeouts = []
         self.filters = []
         self.tasks = TaskSet()
-
-    def get_metadata_limit(self):
-        return VERSION_5_METADATA_BYTES if self.has_older_peer else MAX_METADATA_BYTES
-
-    def check_metadata_sizes(self, batch):
-        """The real check is tested in the simulator."""
 
     async def query(self, query, timeout, ticket, is_batched=False):
         """Record the filter, which is tested on real peers, and apply only `is_distinct`."""
@@ -159,8 +151,6 @@ class FakeCoordinator:
         return page, keys[limit] if len(keys) > limit else None
 
     async def list_digests(self, start, limit, publisher, timeout, needs_copies):
-        if self.has_older_peer:
-            return None, None
         rows, end = await self.list_descriptors(
             start, limit, publisher, None, timeout, needs_copies
         )

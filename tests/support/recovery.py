@@ -4,13 +4,13 @@ from msgspec.structs import replace
 
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.model.ring import Member, PeerInfo
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.raft_state import Configuration, Lineage
 from topicring.recovery.messages import MemberReport, StateSummary, SurveyReply
 from topicring.recovery.survey import SurveyedCopy
 from topicring.storage.disk import Identity
+from topicring.transport.frames import PROTOCOL_VERSION
 
-PEERS = {name: PeerInfo(name, name, name, "", version=PROTOCOL_VERSION_6) for name in "abcd"}
+PEERS = {name: PeerInfo(name, name, name, "", version=PROTOCOL_VERSION) for name in "abcd"}
 CONFIGURATION = Configuration(1, tuple(Member(ord(name), PEERS[name], True) for name in "abc"))
 MIDDLE = Interval(b"\x40" * KEY_BYTES, b"\x80" * KEY_BYTES)
 LOW, HIGH = KEY_SPACE.subtract(MIDDLE)

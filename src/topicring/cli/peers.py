@@ -9,7 +9,6 @@ from topicring.cli.options import add_client_options
 from topicring.cli.terminal import print_json, print_table
 from topicring.client.sync_client import Client
 from topicring.model.api import PeerState, RingPeer
-from topicring.model.errors import ErrorReason, TopicringError
 
 
 @click.command("peers")
@@ -31,12 +30,7 @@ def show_peers(
     Example:
       topicring peers --state down --state impaired
     """
-    try:
-        peer_list = client.get_peers()
-    except TopicringError as error:
-        if error.reason == ErrorReason.UNKNOWN_PATH:
-            raise TopicringError("--url is a peer of release 0.5.0; ask an upgraded one") from error
-        raise
+    peer_list = client.get_peers()
     peers = [
         peer
         for peer in peer_list.peers

@@ -22,7 +22,6 @@ from topicring.model.api import (
     StopDecision,
     WorkerStatus,
 )
-from topicring.model.errors import ErrorReason, TopicringError
 from topicring.model.ring import COPY_COUNT
 from topicring.model.worker_names import get_credential_name
 
@@ -78,7 +77,7 @@ def show_status(
         raise click.UsageError("--safe-to-stop needs exactly one --url: that of the peer to stop")
     if data_directory and not safe_to_stop:
         raise click.UsageError("--data-dir needs --safe-to-stop")
-    peer_list = _fetch_peer_list(client) if as_json or not safe_to_stop else _NO_PEERS
+    peer_list = client.get_peers() if as_json or not safe_to_stop else _NO_PEERS
     peer, ring = client.get_status(), mark_silent_ranges(client.get_ring(), peer_list)
     is_member = peer.group_id is not None
     summary = summarize_ring(ring, is_member)
@@ -93,7 +92,7 @@ def show_status(
         lost_names = {"down_peers": _list_names(peer_list, "down")}
         print_json({"peer": peer, "summary": summary, "ring": ring, **stop_check, **lost_names})
     elif safe_to_stop:
-        print_line(f"{peer.name} {_describe_decision(decision, data_directory)}")
+        print_line(f"{peer.name} {_describe_decision(decision)}")
     else:
         _print_summary(peer, ring, summary, peer_list)
         _print_workers(peer)
@@ -110,23 +109,12 @@ def show_status(
         raise click.exceptions.Exit(1)
 
 
-def _describe_decision(decision: StopDecision, data_directory: Path | None) -> str:
+def _describe_decision(decision: StopDecision) -> str:
     if decision.reason:
         return f"is NOT safe to stop: {decision.reason}"
     if decision.reserved:
         return f"is safe to stop within {STOP_WINDOW:g} seconds"
-    if data_directory:
-        return "is safe to stop, unless others stop too: peers of release 0.5.0 take no turns"
     return "is safe to stop, unless others stop too: --data-dir or `topicring stop` takes a turn"
-
-
-def _fetch_peer_list(client: Client) -> PeerList:
-    try:
-        return client.get_peers()
-    except TopicringError as error:
-        if error.reason != ErrorReason.UNKNOWN_PATH:
-            raise
-        return _NO_PEERS  # A peer of release 0.5.0 lacks the operation.
 
 
 def _list_names(peer_list: PeerList, state: PeerState) -> list[str]:

@@ -11,7 +11,7 @@ import psutil
 
 from topicring.cli.operator_options import DIRECTORY, SECONDS
 from topicring.model.api import StopDecision
-from topicring.model.errors import InvalidRequestError, TopicringError
+from topicring.model.errors import TopicringError
 from topicring.server.control import send_command
 from topicring.server.pid_file import wait_for_exit
 
@@ -56,8 +56,5 @@ def stop_peer(data_directory: Path, timeout: float) -> None:
 
 def reserve_stop(data_directory: Path, credential_name: str) -> StopDecision:
     """Take the turn of the peer on `data_directory`, which must have `credential_name`."""
-    try:
-        reply = send_command(data_directory, "reserve-stop", _COMMAND_TIMEOUT, name=credential_name)
-    except InvalidRequestError:  # A peer of release 0.5.0 lacks the command.
-        return StopDecision(None, reserved=False)
+    reply = send_command(data_directory, "reserve-stop", _COMMAND_TIMEOUT, name=credential_name)
     return msgspec.convert(reply, StopDecision)

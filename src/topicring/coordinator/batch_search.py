@@ -27,8 +27,8 @@ from topicring.model.ring import RangeRecord
 from topicring.protocol.replica_messages import (
     HITS_DECODER,
     SELECT_OR_SKIP,
-    ClientSelectRequest,
     SelectReply,
+    SelectRequest,
 )
 from topicring.runtime.tasks import Signal, TaskSet
 
@@ -134,7 +134,7 @@ class _RoundPlan:
 
     def build_request(
         self, interval: Interval, record: RangeRecord, timeout: float
-    ) -> ClientSelectRequest:
+    ) -> SelectRequest:
         target = self.targets[interval]
         return build_select_request(
             interval, target.queries, target.filters, record, timeout, self._client_id
@@ -175,7 +175,7 @@ class BatchSearch:
             for query in queries
         ]
         self._unfinished = self._searches
-        self._fanouts: list[Fanout[ClientSelectRequest, SelectReply]] = []
+        self._fanouts: list[Fanout[SelectRequest, SelectReply]] = []
         self._replied: list[Interval] = []
         self._tasks = TaskSet(is_critical=False)
         self._finished_targets: list[_Target] = []
@@ -246,7 +246,7 @@ class BatchSearch:
         await self._changed.wait_for(can_continue, min(self._stall_delay, remaining))
 
     async def _run_round(
-        self, round_plan: _RoundPlan, fanout: Fanout[ClientSelectRequest, SelectReply]
+        self, round_plan: _RoundPlan, fanout: Fanout[SelectRequest, SelectReply]
     ) -> None:
         try:
             await fanout.run()

@@ -18,7 +18,6 @@ from topicring.coordinator.fair_queue import Flow, Ticket
 from topicring.coordinator.fanout import RunningRead, run_read
 from topicring.coordinator.filtered_search import FilteredSearchPlan, SlotClaim
 from topicring.coordinator.leases import ReadClock
-from topicring.coordinator.metadata_limit import check_metadata_sizes, get_metadata_limit
 from topicring.coordinator.publishers import count_descriptors
 from topicring.coordinator.quotas import QuotaEnforcer
 from topicring.coordinator.scan import run_scan
@@ -39,7 +38,6 @@ from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.query import ClientQuery
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.replica_messages import NarrowScanRequest, ScanRequest
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
@@ -109,13 +107,6 @@ class Coordinator:
         """Return the result of each query, in order."""
         flow = ticket.flow if ticket else Flow()
         return await BatchSearch(self._context, queries, timeout, flow).run()
-
-    def get_metadata_limit(self) -> int:
-        return get_metadata_limit(self._context.range_map)
-
-    def check_metadata_sizes(self, batch: DescriptorBatch) -> None:
-        """Call this before `register`. It raises for a row that a peer of the ring cannot hold."""
-        check_metadata_sizes(self._context.range_map, batch)
 
     async def register(
         self,
@@ -201,14 +192,8 @@ class Coordinator:
 
     async def list_digests(
         self, start: bytes, limit: int, publisher: str | None, timeout: float, needs_copies: bool
-    ) -> tuple[DescriptorBatch | None, bytes | None]:
-        """Like `list_descriptors`, with `DescriptorBatch.from_digests` for a page.
-
-        The page is None while a range has a peer of protocol version 5.
-        """
-        routes = self._context.range_map.routes
-        if any(route.record.protocol_version < PROTOCOL_VERSION_6 for route in routes):
-            return None, None
+    ) -> tuple[DescriptorBatch, bytes | None]:
+        """Like `list_descriptors`, with `DescriptorBatch.from_digests` for a page."""
         request = NarrowScanRequest(Interval(start, KEY_SPACE_END), limit, publisher, None, timeout)
         request.needs_copies, request.returns_digests = needs_copies, True
         return await run_scan(self._context, request)

@@ -19,7 +19,6 @@ from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.model.errors import InvalidRequestError, OverloadedError, TopicringError
 from topicring.model.query import ClientQuery
 from topicring.model.ring import PeerInfo
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.method import Method, Sender
 from topicring.protocol.replica_messages import RawHit
 from topicring.transport.calls import resolve_future
@@ -52,7 +51,7 @@ class DelegationReply(msgspec.Struct, array_like=True, gc=False):
     searched: list[Interval]
 
 
-# From protocol version 6 on. None if the delegate does not admit the query, or has no complete
+# None if the delegate does not admit the query, or has no complete
 # answer. OverloadedError if a range has shed it.
 DELEGATE_QUERY: Method[DelegationRequest, DelegationReply | None] = Method(
     111, DelegationRequest, DelegationReply | None
@@ -87,9 +86,8 @@ def choose_delegate(
         partner = context.replicas.find_partner(interval)
         if partner is None or partner.link.pending_count:
             continue
-        peer = partner.link.peer  # As of its hello, so the version is that of its process.
-        is_eligible = peer.host != local_host and peer.version >= PROTOCOL_VERSION_6
-        if is_eligible and overload.estimate_lag_level(peer.host) <= max_level:
+        host = partner.link.peer.host
+        if host != local_host and overload.estimate_lag_level(host) <= max_level:
             context.delegate_interval = interval
             return partner.peer
     return None

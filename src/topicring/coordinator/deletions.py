@@ -12,7 +12,6 @@ then answered. A merge fails that test, because its source no longer exists; a s
 pass it. After a recovery, the group does not know the deletions of its predecessor.
 """
 
-import asyncio
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -23,7 +22,6 @@ from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, RangeRecord
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.replica_messages import (
     CHECK_DELETIONS,
     DeletionCheckReply,
@@ -31,14 +29,10 @@ from topicring.protocol.replica_messages import (
     LogPosition,
 )
 
-# A group publishes the new version of a restarted member within about 3 s.
-UPGRADE_RECORD_TIMEOUT = 10.0
-_UPGRADE_POLL_INTERVAL = 0.1
-
 
 @dataclass(frozen=True, slots=True)
 class DeletionCheck:
-    positions: dict[GroupId, int] | None  # For the next check. None if a group has protocol 5.
+    positions: dict[GroupId, int]  # For the next check.
     publishers: list[str] | None  # Sorted. None if any publisher may have had a deletion.
     missing: Sequence[Interval] = ()  # The result says nothing about these keys.
 
@@ -54,15 +48,12 @@ async def check_deletions(
 
     A range within `skipped` is not asked: the caller has already found it unreachable.
     """
-    deadline = context.runtime.get_time() + timeout
-    if not await _wait_for_upgraded_records(context, min(timeout / 2, UPGRADE_RECORD_TIMEOUT)):
-        return DeletionCheck(None, None)
     plan = DeletionCheckPlan(context, since)
     skipped_keys = IntervalSet(skipped)
     for interval in context.get_partition().intervals:  # So a request cannot multiply the calls.
         if not skipped_keys.find_gaps(interval):
             plan.record_answer(interval, interval.end)
-    fanout = Fanout(context, plan, context.scan_hedge_delay, deadline - context.runtime.get_time())
+    fanout = Fanout(context, plan, context.scan_hedge_delay, timeout)
     missing = await fanout.run()
     if missing and not (allows_partial and plan.replies):
         raise UnavailableError(f"range {missing[0]} is unreachable: {fanout.last_failure}")
@@ -79,26 +70,6 @@ async def check_deletions(
     return DeletionCheck(positions, sorted(publishers), missing)
 
 
-async def _wait_for_upgraded_records(context: CoordinatorContext, timeout: float) -> bool:
-    """Return whether every range has protocol version 6.
-
-    Wait only while the links show that the records are outdated, as just after an upgrade.
-    """
-    deadline, endpoint = context.runtime.get_time() + timeout, context.endpoint
-    while older_names := {
-        member.peer.name
-        for route in context.range_map.routes
-        for member in route.record.members + route.record.absent_members
-        if member.peer.version < PROTOCOL_VERSION_6
-    }:
-        peers = [endpoint.local, *endpoint.get_connected_peers()]
-        version = min((peer.version for peer in peers if peer.name in older_names), default=0)
-        if version < PROTOCOL_VERSION_6 or context.runtime.get_time() >= deadline:
-            return False
-        await asyncio.sleep(_UPGRADE_POLL_INTERVAL)
-    return True
-
-
 class DeletionCheckPlan(KeySpacePlan):
     """The `ReadPlan` of a check."""
 
@@ -112,8 +83,6 @@ class DeletionCheckPlan(KeySpacePlan):
     def build_request(
         self, interval: Interval, record: RangeRecord, timeout: float
     ) -> DeletionCheckRequest:
-        if record.protocol_version < PROTOCOL_VERSION_6:  # The map has changed meanwhile.
-            raise UnavailableError(f"range {interval} has a peer of protocol version 5")
         position = None
         if self._since is not None:
             position = LogPosition(record.group_id, self._since.get(record.group_id, 0))

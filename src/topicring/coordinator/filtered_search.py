@@ -22,9 +22,9 @@ from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.replica_messages import (
     HITS_DECODER,
     SELECT_OR_SKIP,
-    ClientSelectRequest,
     RawHit,
     SelectReply,
+    SelectRequest,
 )
 
 WIDE_RANGE_COUNT = 8
@@ -68,13 +68,13 @@ def build_select_request(
     record: RangeRecord,
     timeout: float,
     client_id: int,
-) -> ClientSelectRequest:
+) -> SelectRequest:
     """A member of release 0.5 returns whole payloads, so the entry peer applies `fields` too."""
     sent: list[Any] = queries
     if record.protocol_version < PROTOCOL_VERSION_6:
         sent = [(_convert_to_version_5(query), number) for query, number in queries]
     version = record.generation, record.configuration_index
-    return ClientSelectRequest(interval, sent, filters, version, timeout, False, client_id)
+    return SelectRequest(interval, sent, filters, version, timeout, False, client_id)
 
 
 def _convert_to_version_5(query: Query) -> Version5Query:

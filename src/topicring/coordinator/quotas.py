@@ -69,8 +69,6 @@ class Refund(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     charged_at: float  # By the quota owner's monotonic clock.
 
 
-# Release 0.5.0 sends it to a peer whose record still has protocol version 4.
-CHARGE_ROWS: Method[Charge, bool] = Method(35, Charge, bool, may_forward=True)
 # The first returns `Refund.charged_at`.
 CHARGE_REFUNDABLE_ROWS: Method[Charge, float] = Method(117, Charge, float, may_forward=True)
 REFUND_ROWS: Method[Refund, bool] = Method(118, Refund, bool, may_forward=True)
@@ -102,7 +100,6 @@ class QuotaEnforcer:
         self._quota_owner_check: asyncio.Task[None] | None = None
         self._quota_owner_indices: dict[str, list[int]] = {}  # Into the routes, by publisher.
         self._quota_owner_revision = -1, -1  # Of the range map, for `_quota_owner_indices`.
-        context.endpoint.register(CHARGE_ROWS, self._handle_older_charge)
         context.endpoint.register(CHARGE_REFUNDABLE_ROWS, self._apply_charge)
         context.endpoint.register(REFUND_ROWS, self._apply_refund)
 
@@ -241,10 +238,6 @@ class QuotaEnforcer:
             account.uncounted_row_count = max(0, account.uncounted_row_count - refund.row_count)
             if not -math.inf < account.count_started_at < refund.charged_at:
                 account.replaced_count -= refund.row_count
-        return True
-
-    async def _handle_older_charge(self, charge: Charge, _: Sender) -> bool:
-        await self._apply_charge(charge)
         return True
 
     async def _apply_charge(self, charge: Charge, _: Sender | None = None) -> float:

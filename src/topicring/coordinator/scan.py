@@ -11,7 +11,6 @@ from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import UnavailableError
 from topicring.model.keys import decode_keys, search_keys, split_keys
 from topicring.model.ring import RangeRecord
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.replica_messages import (
     NARROW_SCAN,
     SCAN,
@@ -76,8 +75,6 @@ class ScanPlan:
         return unasked
 
     def build_request(self, interval: Interval, record: RangeRecord, timeout: float) -> ScanRequest:
-        if self.method is NARROW_SCAN and record.protocol_version < PROTOCOL_VERSION_6:
-            raise UnavailableError(f"range {interval} has a peer of protocol version 5")
         limit = self._request.limit - self._row_count
         request = msgspec.structs.replace(
             self._request, interval=interval, limit=limit, timeout=timeout

@@ -18,7 +18,6 @@ from topicring.curve.interval_set import IntervalSet
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError
 from topicring.model.query import ClientQuery
 from topicring.model.ring import RangeRecord
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.method import Method
 from topicring.protocol.replica_messages import (
     SEARCH,
@@ -133,7 +132,7 @@ class SearchPlan(Coverage):
             record.configuration_index,
             timeout,
         )
-        if self.query.fields is not None and record.protocol_version >= PROTOCOL_VERSION_6:
+        if self.query.fields is not None:
             return FieldSearchRequest(**msgspec.structs.asdict(request), fields=self.query.fields)
         return request
 

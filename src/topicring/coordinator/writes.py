@@ -41,11 +41,11 @@ from topicring.model.request_id import get_issue_time
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.protocol.replica_messages import (
+    AUTHORIZED_WRITE,
     CONGESTION_MESSAGE,
     MAX_DELETED_KEYS,
     MAX_WRITE_BYTES,
     NO_PUBLISHER,
-    AuthorizedWriteRequest,
     DeadlinePassed,
     Deletion,
     LogPosition,
@@ -54,8 +54,8 @@ from topicring.protocol.replica_messages import (
     WriteCondition,
     WriteKind,
     WriteReply,
+    WriteRequest,
     WriteResult,
-    build_write_call,
 )
 from topicring.transport.calls import fail_future
 
@@ -408,7 +408,7 @@ class _SpanWrite:
             timeout = min(timeout, self._attempt_timeout)
             start_timeout = min(start_timeout, SMALL_START_TIMEOUT)
         message = self._write.encode_rows(self._rows)
-        authorized = AuthorizedWriteRequest(
+        request = WriteRequest(
             message,
             LEADER_TIMEOUT_FRACTION * timeout,
             may_relay=True,
@@ -418,13 +418,12 @@ class _SpanWrite:
             token=self._write.token,
             entry_peer=self._context.endpoint.local.name,
         )
-        method, request = build_write_call(authorized, peer)
         get_time = self._context.get_time
         traced = WriteCall(record.interval, len(self._calls) + 1, peer, get_time())
         self._calls.append(traced)
         try:
             call = self._context.endpoint.call(
-                peer, method, request, timeout, request.hold_duration
+                peer, AUTHORIZED_WRITE, request, timeout, request.hold_duration
             )
             reply = await (self._wait_while_leading(peer, call) if peer == leader else call)
             if isinstance(reply, WriteReply):

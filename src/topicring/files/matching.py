@@ -31,7 +31,6 @@ from topicring.files.rows import (
 from topicring.files.spilling import Entries, SpilledArray, count_partitions
 from topicring.files.text_vectors import TextVectors
 from topicring.model import api
-from topicring.model.errors import ErrorReason, InvalidRequestError, UnavailableError
 from topicring.model.keys import KEY_STRING
 
 _BATCH_ROW_COUNT = 500
@@ -98,18 +97,15 @@ class RowMatcher:
     ) -> Iterator[SourceGroup]:
         """List `publisher`, or all if it is None. Call once, after the last `append_rows`."""
         listed = SpilledArray(self.file, _LISTED_ENTRY, "digest")
-        has_digests = _list_digests(client, publisher, listed, on_progress)
+        _list_digests(client, publisher, listed, on_progress)
         changed = self._match_rows(listed, on_progress)
-        if has_digests:
-            parts = (_fetch_descriptors(client, entries) for entries in changed.read_partitions())
-            descriptors: Iterable[api.Descriptor] = itertools.chain.from_iterable(parts)
-        else:
-            descriptors = client.list_descriptors(publisher=publisher, durable=True)
+        parts = (_fetch_descriptors(client, entries) for entries in changed.read_partitions())
+        descriptors = itertools.chain.from_iterable(parts)
         fetched_count = 0
         for entries in self._store_descriptors(descriptors):
             self._by_source.append_entries(entries)
             fetched_count += len(entries)
-            on_progress("Downloading", fetched_count, len(changed) if has_digests else None)
+            on_progress("Downloading", fetched_count, len(changed))
         count = count_partitions(self._by_source)
         for index, partition in enumerate(self._by_source.read_partitions(count)):
             on_progress("Comparing", index, count)
@@ -182,29 +178,17 @@ class RowMatcher:
 
 def _list_digests(
     client: Client, publisher: str | None, listed: SpilledArray, on_progress: ProgressCallback
-) -> bool:
-    """Add the descriptors to `listed`. Return False if a peer of release 0.5.0 prevents that."""
+) -> None:
     cursor = None
     while True:
-        try:
-            page = client.list_digests(cursor, publisher=publisher, durable=True)
-        except InvalidRequestError as error:
-            if error.reason != ErrorReason.UNKNOWN_PATH:
-                raise
-            page = api.DigestPage(None, b"", None)
-        if page.ids is None:
-            if len(listed):
-                raise UnavailableError(
-                    "a peer of release 0.5.0 has interrupted the listing; nothing was written"
-                )
-            return False
+        page = client.list_digests(cursor, publisher=publisher, durable=True)
         entries = np.empty(len(page.ids) // KEY_BYTES, _LISTED_ENTRY)
         entries["key"] = np.frombuffer(page.ids, KEY_STRING)
         entries["digest"] = np.frombuffer(page.digests, "<u8")
         listed.append_entries(entries)
         on_progress("Listing", len(listed), None)
         if (cursor := page.next_cursor) is None:
-            return True
+            return
 
 
 def _fetch_descriptors(client: Client, entries: Entries) -> Iterable[api.Descriptor]:

@@ -17,7 +17,6 @@ from topicring.gossip.range_map import RangeMap
 from topicring.model.errors import TopicringError
 from topicring.model.impairment import Impairment
 from topicring.model.ring import GroupId, MemberId, PeerInfo, RangeRecord, get_live_members
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.gossip_messages import GET_ROSTER, REPORT_PRESENCE, Presence, RosterEntry
 from topicring.protocol.method import Sender
 from topicring.runtime.environment import Runtime
@@ -120,10 +119,8 @@ class Roster:
 
     async def fetch_entries(self, peer: PeerInfo, timeout: float = CALL_TIMEOUT) -> None:
         """Learn what `peer` has seen while this peer was not running."""
-        if peer.version >= PROTOCOL_VERSION_6:
-            with contextlib.suppress(TopicringError):
-                entries = await self._endpoint.call(peer, GET_ROSTER, None, timeout)
-                self.merge_entries(entries)
+        with contextlib.suppress(TopicringError):
+            self.merge_entries(await self._endpoint.call(peer, GET_ROSTER, None, timeout))
 
     def merge_entries(self, entries: Iterable[RosterEntry]) -> list[RosterEntry]:
         """Return the new ones."""
@@ -182,9 +179,7 @@ class Roster:
         peers = [
             peer
             for peer in endpoint.get_connected_peers()
-            if peer.name in names
-            and peer.version >= PROTOCOL_VERSION_6
-            and not endpoint.is_suspected(peer)
+            if peer.name in names and not endpoint.is_suspected(peer)
         ]
         start = endpoint.incarnation % max(1, len(peers))
         return peers[start:] + peers[:start]

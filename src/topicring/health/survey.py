@@ -11,7 +11,6 @@ from dataclasses import dataclass, field
 
 from topicring.gossip.gossip import Gossip
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.gossip_messages import Presence
 from topicring.protocol.replica_messages import IS_CURRENT
 from topicring.runtime.environment import Runtime
@@ -75,9 +74,7 @@ class Surveyor:
     async def _ask_lost_peers(self, survey: Survey) -> None:
         endpoint = self._endpoint
         linked = [
-            peer
-            for peer in endpoint.get_connected_peers()
-            if peer.version >= PROTOCOL_VERSION_6 and not endpoint.is_suspected(peer)
+            peer for peer in endpoint.get_connected_peers() if not endpoint.is_suspected(peer)
         ]
         sources = self._runtime.rng.sample(linked, min(ROSTER_FETCH_COUNT, len(linked)))
         recent = [

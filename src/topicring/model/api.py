@@ -10,7 +10,7 @@ from msgspec import Meta, Struct, convert
 from msgspec.structs import asdict
 
 from topicring.curve.interval import KEY_SPACE_END, Interval
-from topicring.model.descriptor import MAX_METADATA_BYTES, VERSION_5_METADATA_BYTES, parse_id
+from topicring.model.descriptor import MAX_METADATA_BYTES, parse_id
 from topicring.model.encoder import EncoderSpec
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
@@ -280,10 +280,10 @@ class DescriptorPage(Struct, frozen=True):
 class DigestPage(Struct, frozen=True):
     """Ids of 48 bytes in ascending order, and a digest of 8 bytes for each, both concatenated.
 
-    `ids` is null while the ring has a peer of release 0.5.0. Only a null cursor is the end.
+    Only a null cursor is the end.
     """
 
-    ids: bytes | None
+    ids: bytes
     digests: bytes
     next_cursor: str | None
 
@@ -420,16 +420,15 @@ class Exchange(Struct, frozen=True):
     fitted: bool = False
     requires_topic_space: bool = False  # A registration must declare it.
     encoder: EncoderSpec | None = None
-    max_metadata_bytes: int = VERSION_5_METADATA_BYTES  # It rises once every peer runs 0.6.
+    max_metadata_bytes: int = MAX_METADATA_BYTES
 
 
-def describe_exchange(manifest: Manifest, max_metadata_bytes: int = MAX_METADATA_BYTES) -> Exchange:
+def describe_exchange(manifest: Manifest) -> Exchange:
     """Omit the planes and cells, which are large and of no use to a client."""
     flags = {
         "fitted": manifest.is_fitted,
         "requires_topic_space": bool(manifest.requires_topic_space),
         "encoder": manifest.encoder or None,
-        "max_metadata_bytes": max_metadata_bytes,
     }
     return convert(asdict(manifest) | flags, Exchange)
 
@@ -489,7 +488,7 @@ class Status(WorkerStatus, frozen=True):
 class StopDecision(Struct, frozen=True):
     """With a null `reason`, the peer may stop within 30 seconds, with all its workers.
 
-    Without `reserved`, others may stop too, as in a group with a peer of release 0.5.0.
+    Without `reserved`, others may stop too, because no turn was taken.
     `final` means that waiting does not help.
     """
 

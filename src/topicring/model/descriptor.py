@@ -21,7 +21,7 @@ from topicring.model.errors import ErrorReason, InvalidRequestError
 MAX_PUBLISHER_BYTES = 64
 MAX_SOURCE_BYTES = 2048
 MAX_METADATA_BYTES = 16 << 10
-VERSION_5_METADATA_BYTES = 1 << 10  # The limit while the ring has a peer of release 0.5.
+VERSION_5_METADATA_BYTES = 1 << 10  # The limit of release 0.5, whose rows keep their bytes.
 MAX_METADATA_DEPTH = 512  # A reader's JSON decoder recurses once for each level.
 # Above the largest valid payload, in which JSON escapes double the length of the source.
 MAX_PAYLOAD_BYTES = 2 * MAX_SOURCE_BYTES + MAX_METADATA_BYTES + MAX_PUBLISHER_BYTES + 64

@@ -8,8 +8,6 @@ import re
 
 MAX_WORKER_COUNT = 64
 WORKER_SEPARATOR = "+"
-# An earlier peer refuses a worker's name, and would let two workers of a credential vote.
-WORKER_PROTOCOL_VERSION = 6
 
 _WORKER_NAME = re.compile(r"([^+@]+)\+([2-9]|[1-9][0-9])(@[^+@]+)?")
 

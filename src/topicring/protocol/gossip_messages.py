@@ -77,7 +77,6 @@ COMPARE: Method[Digest, Difference] = Method(41, Digest, Difference, may_forward
 FETCH: Method[FetchRequest, list[RangeRecord]] = Method(
     42, FetchRequest, list[RangeRecord], may_forward=True
 )
-# These two need protocol version 6.
 GET_ROSTER: Method[None, list[RosterEntry]] = Method(253, None, list[RosterEntry], may_forward=True)
 REPORT_PRESENCE: Method[Presence, bool] = Method(254, Presence, bool)
 

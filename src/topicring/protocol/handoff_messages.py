@@ -43,7 +43,7 @@ class PhaseReply(msgspec.Struct, array_like=True, tag=1):
 PROPOSE_STEP: Method[StepRequest, StepReply | Redirect] = Method(
     30, StepRequest, StepReply | Redirect, is_bulk=True
 )
-# To a founder of a split's target. True once it keeps the rows as of Begin. From version 6.
+# To a founder of a split's target. True once it keeps the rows as of Begin.
 KEEP_SPLIT_ROWS: Method[PhaseRequest, bool] = Method(173, PhaseRequest, bool)
 GET_PHASE: Method[PhaseRequest, PhaseReply | Redirect] = Method(
     31, PhaseRequest, PhaseReply | Redirect, may_forward=True

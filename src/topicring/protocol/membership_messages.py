@@ -114,7 +114,7 @@ class LocateReply(msgspec.Struct, array_like=True):
 
 OFFER_MEMBERSHIP: Method[OfferRequest, MemberId] = Method(50, OfferRequest, MemberId)
 # Takes the id of a `bootstrap` command. Returns the peer's `--join` addresses, or None while
-# another command has reserved it. Needs protocol version 5.
+# another command has reserved it.
 RESERVE_FOUNDER: Method[int, list[str] | None] = Method(160, int, list[str] | None)
 CREATE_GROUP: Method[FoundRequest, bool] = Method(51, FoundRequest, bool)
 # The same, with the rows of `KEEP_SPLIT_ROWS`.
@@ -132,7 +132,6 @@ GET_FRESH_RECORD: Method[GroupId, RecordReply | Redirect] = Method(
 CLAIM_EDGE: Method[ClaimRequest, ClaimReply | Redirect] = Method(
     56, ClaimRequest, ClaimReply | Redirect, may_forward=True
 )
-# Needs protocol version 6 on the whole group.
 REQUEST_STOP: Method[StopRequest, StopReply | Redirect] = Method(
     255, StopRequest, StopReply | Redirect
 )

@@ -70,11 +70,8 @@ FETCH_TRANSFER_PART: Method[TransferPartRequest, TransferPart] = Method(
 )
 CHOOSE_SOURCE: Method[SourceRequest, SourceReply] = Method(17, SourceRequest, SourceReply)
 END_TRANSFER: Method[TransferPartRequest, None] = Method(18, TransferPartRequest, None)
-# From a group and one of its members to the term and index of that member's last entry.
-GET_LAST_POSITION: Method[tuple[GroupId, MemberId], tuple[int, int]] = Method(
-    13, tuple[GroupId, MemberId], tuple[int, int]
-)
-# The same, and then that member's group time. Needs protocol version 6, like the next method.
+# From a group and one of its members to the term and index of that member's last entry, and its
+# group time.
 POLL_VOTER: Method[tuple[GroupId, MemberId], tuple[int, int, float | None]] = Method(
     96, tuple[GroupId, MemberId], tuple[int, int, float | None]
 )

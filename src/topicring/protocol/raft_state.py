@@ -107,7 +107,7 @@ class Settings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     vacant_ids: tuple[MemberId, ...] = ()
     lease_mode: LeaseMode = LeaseMode.QUORUM
     recoveries: tuple[Recovery, ...] = ()  # All in the log, up to this configuration.
-    is_first_group: bool = False  # Only release 0.5.0 sets and reads it.
+    is_first_group: bool = False  # Unused. Stored configurations of release 0.5.0 have it.
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -14,7 +14,6 @@ from topicring.model.clocks import ClockReading
 from topicring.model.filters import Filter
 from topicring.model.query import Query
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.method import Method
 
 RawHit = tuple[float, bytes, bytes]  # (distance, key, payload)
@@ -75,9 +74,6 @@ class SelectRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True)
     version: tuple[int, int]  # The `version[:2]` of the record that the coordinator routed by.
     timeout: float
     is_quorum_read: bool = False
-
-
-class ClientSelectRequest(SelectRequest):
     client_id: int = 0  # A hash of the client's token id or address.
 
 
@@ -101,7 +97,7 @@ class ScanRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fiel
 
 
 class NarrowScanRequest(ScanRequest, gc=False):
-    """A scan that returns less. From protocol version 6 on."""
+    """A scan that returns less."""
 
     keys: bytes | None = None  # In place of the filters. Concatenated, ascending, in `interval`.
     # Each row of the reply has no vector, and its payload's digest in place of the payload.
@@ -244,6 +240,13 @@ BULK_BATCHING_PERIOD = 1.0
 MAX_DELETED_KEYS = 1024  # Each takes several cache misses.
 
 
+class WriteCondition(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
+    unchanged_since: LogPosition | None  # Omit the keys that a later entry may have changed.
+    is_ordered_by_issue_time: bool  # Omit the rows that would undo a request with a later id.
+    # Omit those of these concatenated keys that are absent: a later request deleted their source.
+    withdrawn_keys: bytes = b""
+
+
 class WriteRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     """A write for the leader. It is redirected as a whole unless the group owns every key."""
 
@@ -254,29 +257,14 @@ class WriteRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fie
     # By the leader's wall clock. `timeout` cannot count the time that the request spends in the
     # network, or in the socket buffer of a paused relay or leader.
     start_deadline: float = math.inf
+    condition: WriteCondition | None = None
+    token: str = ""  # The client's. It enters no log.
+    entry_peer: str = ""  # The coordinator's name, since the sender may be a relay.
 
     @property
     def hold_duration(self) -> float:
         """How long a healthy leader may hold it. Probing the links meanwhile would wake them."""
         return BULK_BATCHING_PERIOD if self.batching_period else 0.0
-
-
-class WriteCondition(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
-    unchanged_since: LogPosition | None  # Omit the keys that a later entry may have changed.
-    is_ordered_by_issue_time: bool  # Omit the rows that would undo a request with a later id.
-    # Omit those of these concatenated keys that are absent: a later request deleted their source.
-    withdrawn_keys: bytes = b""
-
-
-class ConditionalWriteRequest(WriteRequest, gc=False):
-    condition: WriteCondition | None = None
-
-
-class AuthorizedWriteRequest(ConditionalWriteRequest, gc=False):
-    """The only write that a leader accepts once every group has protocol version 6."""
-
-    token: str = ""  # The client's. It enters no log.
-    entry_peer: str = ""  # The coordinator's name, since the sender may be a relay.
 
 
 class WriteReply(msgspec.Struct, array_like=True, tag=1, gc=False):
@@ -291,7 +279,7 @@ class DeadlinePassed(msgspec.Struct, array_like=True, tag=2, gc=False):
 
 
 # The message of the only `OverloadedError` after which a coordinator makes no further attempt. An
-# error code of its own would be an unknown outcome to release 0.5.0.
+# error code of its own would be an unknown outcome to release 0.6.0.
 CONGESTION_MESSAGE = "the range gets more writes than it can commit before this one's deadline"
 
 WriteResult = WriteReply | DeadlinePassed | Redirect
@@ -299,13 +287,9 @@ WriteResult = WriteReply | DeadlinePassed | Redirect
 SEARCH: Method[SearchRequest, SearchReply | Redirect] = Method(
     20, FieldSearchRequest, SearchReply | Redirect, may_forward=True
 )
-# Release 0.5.0 sends it to a peer whose record still has protocol version 4.
-SELECT: Method[SelectRequest, SelectReply | Redirect] = Method(
-    36, SelectRequest, SelectReply | Redirect, may_forward=True
-)
 # Its reply has b"" for a query that must wait for a pending write.
-SELECT_OR_SKIP: Method[ClientSelectRequest, SelectReply | Redirect] = Method(
-    110, ClientSelectRequest, SelectReply | Redirect, may_forward=True
+SELECT_OR_SKIP: Method[SelectRequest, SelectReply | Redirect] = Method(
+    110, SelectRequest, SelectReply | Redirect, may_forward=True
 )
 SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(
     21, ScanRequest, ScanReply | Redirect, may_forward=True
@@ -317,23 +301,10 @@ NARROW_SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(
 # InsufficientStorageError, UnauthenticatedError and ForbiddenError mean that this attempt wrote
 # nothing. After any other error from the handler, the outcome is unknown.
 AUTHORIZED_WRITE: Method[WriteRequest, WriteResult] = Method(
-    250, AuthorizedWriteRequest, WriteResult, may_forward=True, ends_on_stall=True
+    250, WriteRequest, WriteResult, may_forward=True, ends_on_stall=True
 )
 AUTHORIZED_BULK_WRITE: Method[WriteRequest, WriteResult] = Method(
-    251, AuthorizedWriteRequest, WriteResult, is_bulk=True, ends_on_stall=True
-)
-# The writes of protocol version 5.
-WRITE: Method[WriteRequest, WriteResult] = Method(
-    22, WriteRequest, WriteResult, may_forward=True, ends_on_stall=True
-)
-BULK_WRITE: Method[WriteRequest, WriteResult] = Method(
-    28, WriteRequest, WriteResult, is_bulk=True, ends_on_stall=True
-)
-CONDITIONAL_WRITE: Method[WriteRequest, WriteResult] = Method(
-    100, ConditionalWriteRequest, WriteResult, may_forward=True, ends_on_stall=True
-)
-CONDITIONAL_BULK_WRITE: Method[WriteRequest, WriteResult] = Method(
-    101, ConditionalWriteRequest, WriteResult, is_bulk=True, ends_on_stall=True
+    251, WriteRequest, WriteResult, is_bulk=True, ends_on_stall=True
 )
 # None if the peer is in no group, or its voters' clocks contradict its own.
 READ_CLOCK: Method[None, ClockReading | None] = Method(
@@ -343,30 +314,12 @@ GET_LANDMARKS: Method[GroupId, Landmarks] = Method(24, GroupId, Landmarks, may_f
 COUNT_ROWS: Method[CountRequest, CountReply | Redirect] = Method(
     34, CountRequest, CountReply | Redirect, may_forward=True
 )
-# From protocol version 6 on.
 CHECK_DELETIONS: Method[DeletionCheckRequest, DeletionCheckReply | Redirect] = Method(
     104, DeletionCheckRequest, DeletionCheckReply | Redirect, may_forward=True
 )
 LIST_MARKERS: Method[MarkerRequest, MarkerReply | Redirect] = Method(
     102, MarkerRequest, MarkerReply | Redirect, may_forward=True, ends_on_stall=True
 )
-
-
-def get_condition(request: WriteRequest) -> WriteCondition | None:
-    return request.condition if isinstance(request, ConditionalWriteRequest) else None
-
-
-def build_write_call(
-    request: WriteRequest, receiver: PeerInfo, is_bulk: bool = False
-) -> tuple[Method[WriteRequest, WriteResult], WriteRequest]:
-    """Return the method that carries `request` to `receiver`, and its argument."""
-    if isinstance(request, AuthorizedWriteRequest) and receiver.version >= PROTOCOL_VERSION_6:
-        return AUTHORIZED_BULK_WRITE if is_bulk else AUTHORIZED_WRITE, request
-    fields = {name: getattr(request, name) for name in WriteRequest.__struct_fields__}
-    if (condition := get_condition(request)) is None:
-        return BULK_WRITE if is_bulk else WRITE, WriteRequest(**fields)
-    conditional = ConditionalWriteRequest(**fields, condition=condition)
-    return CONDITIONAL_BULK_WRITE if is_bulk else CONDITIONAL_WRITE, conditional
 
 
 # Whether the receiver is a member of the group, and caught up with a recently confirmed leader.

@@ -68,7 +68,3 @@ class StateSize(msgspec.Struct, frozen=True, array_like=True):
             self.reserve_memory_bytes,
             self.reserve_disk_bytes,
         )
-
-    def adapt_to_release_0_5(self) -> "StateSize":
-        """Return what a peer of that release needs, which keeps the payloads in memory."""
-        return StateSize(self.byte_count, self.memory_bytes + self.byte_count, self.stored_bytes)

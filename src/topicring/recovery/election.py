@@ -17,7 +17,6 @@ from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.election import ElectionPlan
 from topicring.model.errors import OutcomeUnknownError, TopicringError, UnavailableError
 from topicring.model.ring import PeerInfo
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.method import Method, Sender
 from topicring.protocol.raft_state import DiskTrust
 from topicring.raft.core.local import CONFIRMATION_LIFETIME
@@ -30,7 +29,7 @@ from topicring.transport.endpoint import Endpoint
 
 logger = logging.getLogger(__name__)
 
-# Confirms the disk of the receiver's member id. Needs protocol version 6.
+# Confirms the disk of the receiver's member id.
 CONFIRM_DISK: Method[Identity, bool] = Method(92, Identity, bool)
 CALL_TIMEOUT = 5.0
 POLL_INTERVAL = 0.1
@@ -67,7 +66,6 @@ class ConfirmedElection:
             *(
                 self._endpoint.call(elector.peer, CONFIRM_DISK, elector.identity, CALL_TIMEOUT)
                 for elector in election.electors
-                if elector.peer.version >= PROTOCOL_VERSION_6
             )
         )
         try:
@@ -120,7 +118,6 @@ class ConfirmedElection:
                 member=replace(elector, disk_trust=DiskTrust.CONFIRMED, is_suspended=False),
             )
             for elector in electors
-            if elector.peer.version >= PROTOCOL_VERSION_6
         }
         if not can_win_election(best, confirmed_replies):
             return None

@@ -111,7 +111,6 @@ SURVEY_PEER: Method[SurveyRequest, SurveyReply] = Method(61, SurveyRequest, Surv
 # Returns the state that results from applying the member's whole log.
 INSPECT_COPY: Method[Identity, StateSummary] = Method(62, Identity, StateSummary)
 TAKE_OVER: Method[TakeoverRequest, bool] = Method(63, TakeoverRequest, bool)
-# The rest need protocol version 5.
 TAKE_OVER_IMPORTS: Method[ImportRequest, bool] = Method(80, ImportRequest, bool)
 # Returns a snapshot's chunks, and then None.
 FETCH_CHUNK: Method[ChunkRequest, bytes | None] = Method(

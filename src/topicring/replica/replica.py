@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.ring import COPY_COUNT, HandoffSummary, RangeLoad, RangeRecord
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.commands import (
     Annotation,
     Command,
@@ -182,8 +181,6 @@ class Replica:
 
     def encode_for_log(self, command: Command) -> bytes:
         """Return the form of `command` for the next entry."""
-        if self.log.configuration.version < PROTOCOL_VERSION_6:
-            return encode_command(command)
         if (sealed := self._sealer.seal_command(command)) is not command:
             return encode_command(sealed)
         data = encode_command(command)

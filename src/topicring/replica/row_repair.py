@@ -16,7 +16,6 @@ from topicring.model.batch import DescriptorBatch, compute_payload_digests
 from topicring.model.errors import TopicringError
 from topicring.model.keys import split_keys
 from topicring.model.ring import GroupId, PeerInfo
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.method import Method
 from topicring.raft.driver.log import ReplicatedLog
 from topicring.replica.context import ReplicaContext
@@ -87,9 +86,7 @@ class RowRepairer:
         peers = [
             member.peer
             for member in self._log.latest_configuration.members
-            if member.peer.name not in (local.name, *self._failed_names)
-            and not member.is_absent
-            and min(member.peer.version, local.version) >= PROTOCOL_VERSION_6
+            if member.peer.name not in (local.name, *self._failed_names) and not member.is_absent
         ]
         return sorted(peers, key=lambda peer: peer.region != local.region)
 

@@ -1,11 +1,7 @@
 """Serves coordinators from whichever replica this peer holds now."""
 
-import functools
 import math
 from collections.abc import Awaitable
-
-import msgspec
-import xxhash
 
 from topicring.curve.interval import DIGEST_BYTES, KEY_SPACE, Interval
 from topicring.model.clocks import ClockReading
@@ -16,10 +12,7 @@ from topicring.protocol.method import Sender
 from topicring.protocol.replica_messages import (
     AUTHORIZED_BULK_WRITE,
     AUTHORIZED_WRITE,
-    BULK_WRITE,
     CHECK_DELETIONS,
-    CONDITIONAL_BULK_WRITE,
-    CONDITIONAL_WRITE,
     COUNT_ROWS,
     GET_LANDMARKS,
     LIST_MARKERS,
@@ -27,10 +20,7 @@ from topicring.protocol.replica_messages import (
     READ_CLOCK,
     SCAN,
     SEARCH,
-    SELECT,
     SELECT_OR_SKIP,
-    WRITE,
-    ClientSelectRequest,
     CountReply,
     CountRequest,
     DeletionCheckReply,
@@ -95,15 +85,11 @@ class ReplicaService:
         )
         self._publisher_counter = PublisherCounter(context.runtime)
         context.endpoint.register(SEARCH, self._handle_search)
-        context.endpoint.register(SELECT, self._handle_filtered_search)
-        context.endpoint.register(
-            SELECT_OR_SKIP, functools.partial(self._handle_filtered_search, may_skip=True)
-        )
+        context.endpoint.register(SELECT_OR_SKIP, self._handle_filtered_search)
         context.endpoint.register(SCAN, self._handle_scan)
         context.endpoint.register(NARROW_SCAN, self._handle_scan)
         context.endpoint.register(READ_CLOCK, lambda *_: self.read_clock())
-        older_methods = WRITE, BULK_WRITE, CONDITIONAL_WRITE, CONDITIONAL_BULK_WRITE
-        for method in (AUTHORIZED_WRITE, AUTHORIZED_BULK_WRITE, *older_methods):
+        for method in (AUTHORIZED_WRITE, AUTHORIZED_BULK_WRITE):
             context.endpoint.register(method, self._handle_write)
             context.endpoint.set_relay_check(method, self._check_writer_version)
         context.endpoint.register(GET_ROW_HASH, self._handle_row_hash)
@@ -152,7 +138,7 @@ class ReplicaService:
         return complete_reply(self._context.runtime, result, request.timeout)
 
     def _handle_filtered_search(
-        self, request: SelectRequest, sender: Sender, may_skip: bool = False
+        self, request: SelectRequest, _: Sender
     ) -> SelectReply | Redirect | Awaitable[SelectReply | Redirect]:
         replica = self.replica
         if replica is None:
@@ -160,11 +146,7 @@ class ReplicaService:
         self._overload.admit_remote_read()
         self._counters.search_count += len(request.queries)
         replica.search_meter.event_count += 1  # The balancer follows calls, not one batch's burst.
-        if not isinstance(request, ClientSelectRequest):
-            # SELECT names no client, so each calling peer counts as one.
-            request = ClientSelectRequest(*msgspec.structs.astuple(request))
-            request.client_id = xxhash.xxh3_64_intdigest(sender.peer.name.encode())
-        return self._filtered_searches.select_hits(replica, request, may_skip)
+        return self._filtered_searches.select_hits(replica, request)
 
     def _handle_scan(
         self, request: ScanRequest, _: Sender

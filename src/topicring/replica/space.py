@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 REPORT_LOW_SPACE: Method[tuple[GroupId, MemberId], None] = Method(
     29, tuple[GroupId, MemberId], None
 )
-# From protocol version 5. The last field is the member's free bytes beyond its reserves.
+# The last field is the member's free bytes beyond its reserves.
 REPORT_SPARE_BYTES: Method[tuple[GroupId, MemberId, int], None] = Method(
     116, tuple[GroupId, MemberId, int], None
 )

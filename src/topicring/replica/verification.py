@@ -19,7 +19,6 @@ from dataclasses import dataclass
 from topicring.index.row_hash import RowHasher
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import PeerInfo, generate_id
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.commands import Annotation, RowCheck, RowHash, RowVerdict, encode_command
 from topicring.protocol.method import Method
 from topicring.raft.driver.log import ReplicatedLog
@@ -46,7 +45,7 @@ CALL_TIMEOUT = 5.0
 RETRY_DELAY = 2.0
 MIN_AGREEING_COUNT = 2  # The founder of a recovered group is its only voter for a while.
 
-# Takes a check's id. None if the member has no hash for it, or not yet. From protocol version 6 on.
+# Takes a check's id. None if the member has no hash for it, or not yet.
 GET_ROW_HASH: Method[int, RowHash | None] = Method(252, int, RowHash | None)
 
 
@@ -171,8 +170,6 @@ class RowVerifier:
 
     async def _run_check(self) -> None:
         configuration = self._log.configuration
-        if configuration.version < PROTOCOL_VERSION_6:
-            return
         if self._log.is_changing_members:
             raise UnavailableError("the voters are changing")
         voters = {

@@ -76,9 +76,7 @@ class Peer:
             directory=self.gossip,
             counters=Counters(),
             read_policy=read_policy,
-            authorizer=WriteAuthorizer(
-                verifier.verify_token, self.gossip.range_map, runtime.get_time
-            ),
+            authorizer=WriteAuthorizer(verifier.verify_token, runtime.get_time),
             get_limits=verifier.get_limits,
             trusts_disk=trusts_disk,
         )

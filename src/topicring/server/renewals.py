@@ -29,7 +29,7 @@ class TrustState(msgspec.Struct, array_like=True):
 # Offers signed root updates. Both calls reply once the peer's new state is on disk.
 OFFER_ROOTS: Method[list[str], TrustState] = Method(71, list[str], TrustState, may_forward=True)
 INSTALL_CERTIFICATE: Method[str, bool] = Method(72, str, bool, may_forward=True)
-# From protocol version 5. Offers institutions' certificates, and returns all that the peer holds.
+# Offers institutions' certificates, and returns all that the peer holds.
 OFFER_INSTITUTIONS: Method[list[bytes], list[bytes]] = Method(115, list[bytes], list[bytes])
 
 SET_NAME = "roots"

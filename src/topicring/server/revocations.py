@@ -28,7 +28,7 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_f
     revocations: RevocationList  # What the command is about to revoke. Empty once it is refused.
 
 
-# The reply is the union of the current reservations, this one included. Needs protocol version 5.
+# The reply is the union of the current reservations, this one included.
 RESERVE_REVOCATIONS: Method[Reservation, RevocationList] = Method(73, Reservation, RevocationList)
 
 

@@ -40,8 +40,7 @@ class OptionSource:
 
     def _extend_filter(self, conditions, key):
         """Add conditions that a peer of the previous release cannot evaluate."""
-        has_older_node = any(node.version < 6 for node in self._exchange.nodes.values())
-        if has_older_node or self._exchange.older_names or self._version_6_rng.random() < 0.5:
+        if self._exchange.older_names or self._version_6_rng.random() < 0.5:
             return conditions
         words = {"source": {"words": self._client.origins[key][1][:40]}}
         pointers = {name.replace(".", "/"): value for name, value in conditions.items()}

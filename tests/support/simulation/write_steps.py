@@ -3,7 +3,7 @@
 from topicring.coordinator.source_deletion import SourceSelector
 from topicring.model.errors import TopicringError
 from topicring.model.request_id import generate_request_id
-from topicring.protocol.replica_messages import AUTHORIZED_WRITE, AuthorizedWriteRequest, Deletion
+from topicring.protocol.replica_messages import AUTHORIZED_WRITE, Deletion, WriteRequest
 
 
 class Portal:
@@ -49,7 +49,7 @@ async def delete_absent_key(controller, node, may_relay, key=None):
     async def call_node():
         request_id = int(1000 * caller.peer.runtime.get_wall_time()).to_bytes(6) + bytes(10)
         deletion = Deletion(request_id, key or controller.get_interval(own_id).start, None)
-        request = AuthorizedWriteRequest(deletion, 0.5, may_relay)
+        request = WriteRequest(deletion, 0.5, may_relay)
         try:
             return await caller.peer.endpoint.call(node.info, AUTHORIZED_WRITE, request, 2.0)
         except TopicringError as error:

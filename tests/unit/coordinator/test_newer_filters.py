@@ -1,7 +1,6 @@
 """A newer condition is refused while a range that it needs has a live member of release 0.5.0."""
 
 import pytest
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from tests.support.fake_coordinator import FakeExchange, run_in_virtual_time
@@ -9,7 +8,7 @@ from topicring.model.errors import InvalidRequestError
 from topicring.model.filters import compile_filter
 from topicring.model.query import ClientQuery
 from topicring.model.ring import RangeLoad
-from topicring.protocol.replica_messages import SEARCH, SearchReply, SelectReply
+from topicring.protocol.replica_messages import SelectReply
 
 TEXT_QUERY = ClientQuery(bytes(16), 1, filter=compile_filter({"metadata.at": {"gt": "2024"}}))
 NEWER_FILTERS = [
@@ -45,27 +44,3 @@ async def test_only_the_newer_filter_of_a_batch_is_refused(version, is_live, con
         assert [len(call.request.queries) for call in exchange.endpoint.calls] == [1]
     else:
         assert newer_answer.missing == []
-
-
-@pytest.mark.parametrize("fields", [None, ("title",)])
-@pytest.mark.parametrize("version", [5, 6])
-@run_in_virtual_time
-async def test_only_a_range_of_version_6_gets_the_newer_request_fields(version, fields):
-    exchange = FakeExchange(range_count=1)
-    members = exchange.true_map.get_record(0).members
-    members = tuple(
-        replace(member, peer=replace(member.peer, version=version)) for member in members
-    )
-    exchange.update_group(0, members=members)
-    exchange.gossip.merge_records(exchange.true_map.get_records())
-    exchange.endpoint._handle_call = lambda peer, method, request: (
-        SearchReply(None, []) if method is SEARCH else SelectReply(request.interval, [b"\x90"])
-    )
-    query = replace(TEXT_QUERY, fields=fields)
-    await exchange.coordinator.query(replace(query, filter=()), 2.0)
-    await exchange.coordinator.query(query, 2.0)
-    await exchange.coordinator.query_many([query], 2.0)
-    search, *selects = (msgpack.decode(msgpack.encode(c.request)) for c in exchange.endpoint.calls)
-    assert search[9:] == ([["title"]] if fields and version == 6 else [])
-    expected = [fields and ["title"], []] if version == 6 else []
-    assert [select[1][0][0][6:] for select in selects] == [expected] * 2

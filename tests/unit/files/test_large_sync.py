@@ -44,7 +44,6 @@ def test_partitioned_sync_equals_the_file(run_command, server, monkeypatch, seed
     monkeypatch.setattr(api, "DIGEST_PAGE_SIZE", 30)
     monkeypatch.setattr(api, "MAX_LOOKUP_SIZE", rng.choice([9, 2000]))
     monkeypatch.setattr(syncing, "LARGE_LOSS_COUNT", 5)
-    server.coordinator.has_older_peer = seed % 4 == 0
     for _ in range(4):
         new = change_catalog(rng, old)
         options = "--json", "--max-delete", len(old.keys() - new.keys()) * 2 // 3

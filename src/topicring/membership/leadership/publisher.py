@@ -8,7 +8,6 @@ from topicring.gossip.gossip import Gossip
 from topicring.health.liveness import LivenessMonitor
 from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.model.ring import RangeRecord
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.replica.replica import Replica
 
 PUBLICATION_PERIOD = 2.0
@@ -59,8 +58,6 @@ class RecordPublisher:
         rows = replica.state.rows
         share = record.load.descriptor_count / max(1, rows.row_count)
         size = replica.machine.estimate_table_size().scale(share)
-        if replica.log.configuration.version < PROTOCOL_VERSION_6:
-            size = size.adapt_to_release_0_5()
         load = msgspec.structs.replace(
             record.load,
             **msgspec.structs.asdict(size),

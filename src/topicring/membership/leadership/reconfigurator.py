@@ -33,7 +33,6 @@ from topicring.model.errors import (
 )
 from topicring.model.ring import COPY_COUNT, VOTER_COUNT, GroupId, Member, MemberId, PeerInfo
 from topicring.model.slots import assign_slots
-from topicring.model.worker_names import WORKER_PROTOCOL_VERSION
 from topicring.protocol.membership_messages import (
     NOTIFY_REMOVAL,
     JoinRequest,
@@ -368,11 +367,6 @@ class Reconfigurator:
             raise (InvalidRequestError if is_final else UnavailableError)(
                 f"all members have protocol version {configuration.version}, and {peer.name} has "
                 f"{peer.version}: upgrade topicring"
-            )
-        if peer.name != peer.credential_name and configuration.version < WORKER_PROTOCOL_VERSION:
-            raise UnavailableError(
-                f"worker {peer.name} needs protocol version {WORKER_PROTOCOL_VERSION} on all "
-                f"members, and one has {configuration.version}"
             )
 
     def _check_capacity(self, peer: PeerInfo) -> None:

@@ -9,7 +9,6 @@ import xxhash
 from topicring.balancing.placement import MemberState
 from topicring.membership.leadership.reconfigurator import CHANGE_TIMEOUT, Reconfigurator
 from topicring.membership.stop_grants import GRANT_DURATION, find_stop_obstacle, list_active_grants
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.model.worker_names import get_credential_name
 from topicring.protocol.commands import StopGrant, StopGrants
 from topicring.replica.context import ReplicaContext
@@ -34,8 +33,6 @@ class StopGranter:
     async def grant_stop(self, name: str, incarnation: int) -> str | None:
         """Return None once the process has a committed grant, or else why it must wait."""
         replica, log = self._replica, self._replica.log
-        if log.configuration.version < PROTOCOL_VERSION_6:
-            return "a member of its group runs release 0.5.0, which knows no grants"
         states = self._reconfigurator.get_states()
         if self._has_recent_grant(name, incarnation):
             return self._find_obstacle(states, name, ())

@@ -10,7 +10,6 @@ from collections.abc import Callable
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import MemberId
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.raft.core.errors import NotLeaderError
 from topicring.raft.core.node import Node
 from topicring.raft.driver.applier import Applier
@@ -86,8 +85,6 @@ class EntryPuller:
         local, messenger = self._node.local, self._messenger
         log, leader_id = local.log, local.leader_id
         if leader_id is None or not log.last_index or not (leader := messenger.get_peer(leader_id)):
-            return False
-        if min(leader.version, messenger.endpoint.local.version) < PROTOCOL_VERSION_6:
             return False
         done_index = min(self._applier.applied_index, log.synced_index)
         if log.count_bytes(done_index, log.commit_index) > _MAX_BACKLOG_BYTES:

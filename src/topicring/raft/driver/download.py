@@ -12,7 +12,6 @@ import msgspec
 
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError
 from topicring.model.ring import Member, MemberId, PeerInfo, generate_id
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.raft_methods import (
     CHOOSE_SOURCE,
     END_TRANSFER,
@@ -210,9 +209,7 @@ class SnapshotDownloader:
         self._avoided_ids.append(source.id)  # Until an install succeeds.
         part_request = self._build_request(source.id, reply.term, leader_id, reply.min_index)
         with self._run_transfer(source, part_request) as fetcher:
-            listing = None
-            if self._can_copy_files(fetcher.source):
-                listing = await fetcher.fetch_part(LIST_FILES, part_request)
+            listing = await fetcher.fetch_part(LIST_FILES, part_request)
             if listing is not None:
                 snapshot = await self._receive_files(fetcher, part_request, listing)
             else:
@@ -286,12 +283,9 @@ class SnapshotDownloader:
         members = [
             member
             for member in local.log.configuration.members
-            if member.id != local.id and not member.is_absent and self._can_copy_files(member.peer)
+            if member.id != local.id and not member.is_absent
         ]
         return sorted(members, key=lambda member: member.peer.region != local.peer.region)
-
-    def _can_copy_files(self, source: PeerInfo) -> bool:
-        return min(source.version, self._messenger.endpoint.local.version) >= PROTOCOL_VERSION_6
 
     def _create_fetcher(self, source: Member) -> PartFetcher:
         peer = self._messenger.get_peer(source.id) or source.peer

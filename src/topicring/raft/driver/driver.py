@@ -15,7 +15,6 @@ from msgspec.structs import replace
 
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import MemberId, PeerInfo
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.raft_messages import Append, Message, ShortAppend
 from topicring.protocol.raft_methods import Envelope, VoterReport
 from topicring.protocol.raft_state import DiskTrust
@@ -267,7 +266,7 @@ class Driver:
         is_one_host = {member.peer.host for member in configuration.members} == {
             self._local.peer.host
         }
-        if self._is_running and not is_one_host and configuration.version >= PROTOCOL_VERSION_6:
+        if self._is_running and not is_one_host:
             on_result = functools.partial(self._finish_id_check, cause)
             self._id_check = IdCheck(
                 self._runtime, self._local, self._messenger, is_stall, on_result

@@ -1,4 +1,4 @@
-"""The remote methods by which members of protocol version 6 copy files and stored entries."""
+"""The remote methods by which members copy files and stored entries."""
 
 import msgspec
 

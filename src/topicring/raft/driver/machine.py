@@ -21,7 +21,7 @@ class StateCapture(Protocol):
         """Write the files that do not exist yet, and return the state as a checkpoint."""
 
     def export_chunks(self) -> Iterator[bytes]:
-        """Yield the state without files, as protocol version 5 transfers it."""
+        """Yield the state without files, for a source that has no space for new ones."""
 
 
 class StateMachine(Protocol[State]):

@@ -9,13 +9,10 @@ import asyncio
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import Any
 
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import MemberId
-from topicring.model.versions import PROTOCOL_VERSION_6
-from topicring.protocol.method import Method
-from topicring.protocol.raft_methods import GET_LAST_POSITION, POLL_VOTER
+from topicring.protocol.raft_methods import POLL_VOTER
 from topicring.protocol.raft_state import Configuration
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
@@ -33,7 +30,7 @@ HEDGE_FACTOR = 1.25
 HEDGE_MARGIN = 0.005
 _NO_MAJORITY = "no majority of the group's voters answers the replica"
 
-_Reply = tuple[int, int, float | None] | tuple[int, int]
+_Reply = tuple[int, int, float | None]
 
 
 @dataclass(slots=True, eq=False)
@@ -136,11 +133,9 @@ class VoterPoller:
         for voter_id in voter_ids:
             if (peer := messenger.get_peer(voter_id)) is not None:
                 poll.pending_count += 1
-                has_clock = peer.version >= PROTOCOL_VERSION_6
-                method: Method[Any, Any] = POLL_VOTER if has_clock else GET_LAST_POSITION
                 messenger.endpoint.start_call(
                     peer,
-                    method,
+                    POLL_VOTER,
                     (messenger.identity.group_id, voter_id),
                     POLL_TIMEOUT,
                     self._handle_result,
@@ -168,8 +163,7 @@ class VoterPoller:
         poll.pending_count -= 1
         # If the group clocks differ, one of the two members may be from a memory snapshot.
         if not isinstance(result, TopicringError) and (
-            len(result) == 2
-            or self._local.group_clock.matches_time(result[2], self._runtime.get_time())
+            self._local.group_clock.matches_time(result[2], self._runtime.get_time())
         ):
             poll.positions[voter_id] = result[:2]
         elif poll.unasked_ids:

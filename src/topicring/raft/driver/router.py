@@ -10,7 +10,6 @@ from topicring.protocol.raft_methods import (
     CHOOSE_SOURCE,
     END_TRANSFER,
     FETCH_TRANSFER_PART,
-    GET_LAST_POSITION,
     GET_VOTER_REPORT,
     POLL_VOTER,
     SEND_BULK_MESSAGE,
@@ -72,9 +71,6 @@ class LogRouter:
         endpoint.register(FETCH_ENTRIES, self._route_entry_request)
         endpoint.register(END_TRANSFER, self._route_end_of_transfer)
         endpoint.register(POLL_VOTER, lambda ids, _: self._get_receiver(*ids).handle_poll())
-        endpoint.register(
-            GET_LAST_POSITION, lambda ids, _: self._get_receiver(*ids).handle_poll()[:2]
-        )
         endpoint.register(GET_VOTER_REPORT, lambda ids, _: self._get_receiver(*ids).build_report())
 
     def add_route(self, identity: Identity, receiver: LogReceiver) -> None:

@@ -3,8 +3,8 @@
 The leader chooses the source. Any member's applied state is committed, so every later leader has it
 in its log, and a transfer outlives an election, unless that is a recovery election.
 
-Between members of protocol version 6, it pulls the files that it lacks. Otherwise it pulls one
-stream of chunks, whose last part the source keeps until the next one is requested.
+It pulls the files that it lacks. If the source has no space for new files, it pulls one stream of
+chunks, whose last part the source keeps until the next one is requested.
 """
 
 import asyncio
@@ -17,7 +17,6 @@ import zstandard
 
 from topicring.model.errors import InvalidRequestError, OverloadedError, UnavailableError
 from topicring.model.ring import VOTER_COUNT, Member, MemberId, PeerInfo
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.raft_methods import (
     SourceReply,
     SourceRequest,
@@ -46,9 +45,8 @@ _PART_COMPRESSION_LEVEL = 1
 # Over all transfers of one source. A stream counts before compression.
 _MAX_STREAM_BYTES_PER_SECOND = 200 << 20
 _MAX_FILE_BYTES_PER_SECOND = 600 << 20
-# A group that answers queries spaces its transfers to these mean rates, which cost the receivers
+# A group that answers queries spaces its transfers to this mean rate, which costs the receivers
 # about half a core. See journal/returning-peers.md.
-_PACED_STREAM_BYTES_PER_SECOND = 16 << 20
 _PACED_FILE_BYTES_PER_SECOND = 96 << 20
 _MIN_PACED_READ_RATE = 10.0
 _MAX_PACED_LOG_BYTES = 32 << 20  # The log is not trimmed while a member waits for its transfer.
@@ -138,9 +136,6 @@ class SnapshotSource:
             raise NotLeaderError(f"this member does not lead term {local.term}")
         size = self._applier.machine.estimate_size()
         paced_duration = size.snapshot_bytes / _PACED_FILE_BYTES_PER_SECOND
-        if local.log.configuration.version < PROTOCOL_VERSION_6:
-            size = size.adapt_to_release_0_5()
-            paced_duration = size.byte_count / _PACED_STREAM_BYTES_PER_SECOND
         if not size.fits_in(request.free_memory_bytes, request.free_disk_bytes):
             return SourceReply(None, local.term, 0, size)
         followers = [

@@ -11,7 +11,6 @@ from collections.abc import Iterator
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import RangeRecord
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol import steps
 from topicring.protocol.commands import Write
 from topicring.protocol.handoff_messages import (
@@ -73,8 +72,6 @@ class HandoffDriver:
         """Return whether every founder of the target keeps the interval's rows as of Begin."""
         endpoint, handoff = self._context.endpoint, outgoing.handoff
         peers = [member.peer for member in handoff.target.members]
-        if min(peer.version for peer in peers) < PROTOCOL_VERSION_6:
-            return False
         request = PhaseRequest(handoff.source.group_id, handoff.id, outgoing.begin_index)
         calls = (
             endpoint.call(peer, KEEP_SPLIT_ROWS, request, SPLIT_ROWS_TIMEOUT) for peer in peers

@@ -8,7 +8,6 @@ queries are searched without it, and only those whose hits it could change wait 
 
 import asyncio
 import functools
-import itertools
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
@@ -21,7 +20,6 @@ from topicring.model.query import Query
 from topicring.protocol.commands import Write
 from topicring.protocol.replica_messages import (
     HITS_DECODER,
-    ClientSelectRequest,
     LeaseClaim,
     Redirect,
     SelectReply,
@@ -87,24 +85,23 @@ class FilteredSearchService:
         self._worker_lock = asyncio.Lock()  # The lag is checked just before each search.
 
     def select_hits(
-        self, replica: Replica, request: ClientSelectRequest, may_skip: bool
+        self, replica: Replica, request: SelectRequest
     ) -> SelectReply | Redirect | Awaitable[SelectReply | Redirect]:
-        """Unless the caller `may_skip` queries, the reply ends before the first skipped one."""
+        """The reply has b"" for a query that must wait for a pending write."""
         deadline = self._runtime.get_time() + TIMEOUT_SHARE * request.timeout
         result = read_fresh(replica, request, self._attempt_search)
         if isinstance(result, (SelectReply, Redirect)):
             return result
         if isinstance(result, DeferredFilteredSearch):
             return self._finish_search(request, result, deadline)
-        return self._select_after_wait(replica, request, result, deadline, may_skip)
+        return self._select_after_wait(replica, request, result, deadline)
 
     async def _select_after_wait(
         self,
         replica: Replica,
-        request: ClientSelectRequest,
+        request: SelectRequest,
         result: Awaitable[_Attempted],
         deadline: float,
-        may_skip: bool,
     ) -> SelectReply | Redirect:
         waiting = asyncio.ensure_future(result)
         try:
@@ -115,8 +112,6 @@ class FilteredSearchService:
                 reply = await self._finish_search(request, early_result, deadline)
                 if isinstance(reply, Redirect):
                     return reply
-                if not may_skip:
-                    reply.hits = list(itertools.takewhile(bool, reply.hits))
                 if any(reply.hits):
                     return reply
             return await self._finish_search(request, waiting, deadline)
@@ -168,7 +163,7 @@ class FilteredSearchService:
 
     async def _finish_search(
         self,
-        request: ClientSelectRequest,
+        request: SelectRequest,
         result: _Attempted | Awaitable[_Attempted],
         deadline: float,
     ) -> SelectReply | Redirect:
@@ -206,9 +201,7 @@ class FilteredSearchService:
         result.reply.lease = result.lease
         return result.reply
 
-    async def _search_view(
-        self, request: ClientSelectRequest, deferred: DeferredFilteredSearch
-    ) -> None:
+    async def _search_view(self, request: SelectRequest, deferred: DeferredFilteredSearch) -> None:
         view, interval, hits = deferred.view, deferred.interval, deferred.reply.hits
         byte_count = 0
         while len(hits) < len(request.queries) and byte_count < MAX_REPLY_BYTES:

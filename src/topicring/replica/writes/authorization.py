@@ -8,15 +8,13 @@ import logging
 import math
 from collections.abc import Callable
 
-from topicring.curve.interval import CURVE_BYTES, KEY_BYTES, KEY_SPACE
+from topicring.curve.interval import CURVE_BYTES, KEY_BYTES
 from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import compute_digests, encode_payload_prefix
-from topicring.model.errors import ForbiddenError, UnauthenticatedError, UnavailableError
+from topicring.model.errors import ForbiddenError, UnauthenticatedError
 from topicring.model.source_markers import compute_marker_prefix, decode_origin
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.commands import Write
-from topicring.protocol.replica_messages import AuthorizedWriteRequest, WriteKind, WriteRequest
-from topicring.replica.directory import RecordLookup
+from topicring.protocol.replica_messages import WriteKind, WriteRequest
 from topicring.replica.state.range_state import RangeState
 from topicring.trust.tokens import Claims
 
@@ -31,11 +29,9 @@ class WriteAuthorizer:
     def __init__(
         self,
         verify_token: Callable[[str, float], Claims],
-        range_map: RecordLookup,
         get_time: Callable[[], float],
     ) -> None:
         self._verify_token = verify_token
-        self._range_map = range_map
         self._get_time = get_time
         self._next_log_time = -math.inf
 
@@ -43,14 +39,6 @@ class WriteAuthorizer:
         self, request: WriteRequest, write: Write, state: RangeState, voter_time: float
     ) -> None:
         """Raise unless the token permits `write`, or all of its rows were applied before."""
-        if not isinstance(request, AuthorizedWriteRequest):
-            records = self._range_map.get_records(KEY_SPACE)
-            if all(record.protocol_version >= PROTOCOL_VERSION_6 for record in records):
-                # A sender whose map is outdated refreshes it, and retries with the token.
-                raise UnavailableError(
-                    "all groups have protocol version 6, and the write arrived without its token"
-                )
-            return
         try:
             claims = self._verify_token(request.token, voter_time)
             if not claims.is_administrator:

@@ -20,16 +20,13 @@ from topicring.model.errors import (
 )
 from topicring.model.keys import Indices, decode_keys
 from topicring.model.request_id import REQUEST_ID_BYTES, get_issue_time, get_issue_time_ms
-from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.protocol.commands import AttributedWrite, TimedWrite, Write
 from topicring.protocol.replica_messages import (
-    AuthorizedWriteRequest,
     Deletion,
     Registration,
     RowOutcome,
     WriteKind,
     WriteRequest,
-    get_condition,
 )
 from topicring.replica.replica import Replica
 from topicring.replica.state.history import MAX_RECORD_ROWS, RETENTION_MS
@@ -42,7 +39,6 @@ from topicring.replica.writes.late_writes import (
 from topicring.replica.writes.record_limits import (
     compute_early_margin,
     count_matched_keys,
-    estimate_legacy_free_bytes,
 )
 
 
@@ -76,7 +72,7 @@ def check_write(replica: Replica, request: WriteRequest, write: Write) -> Checke
     _check_capacity(replica, write)
     _check_record_share(replica, write)
     is_superseded = find_superseded_rows(
-        replica.machine, replica.identity.group_id, write, get_condition(request), now_ms
+        replica.machine, replica.identity.group_id, write, request.condition, now_ms
     )
     if is_superseded is None:
         return CheckedWrite(_build_command(replica, request, request.write), write.row_count)
@@ -93,9 +89,7 @@ def check_write(replica: Replica, request: WriteRequest, write: Write) -> Checke
 def can_merge_write(replica: Replica, request: WriteRequest, write: Write) -> bool:
     """Return whether `write` may share an entry: `check_write` needs no other keys' writes."""
     return (
-        isinstance(request, AuthorizedWriteRequest)
-        and request.condition is None
-        and replica.log.configuration.version >= PROTOCOL_VERSION_6
+        request.condition is None
         and write.kind in (WriteKind.REGISTRATION, WriteKind.DELETION)
         and not write.is_scope_unknown
         and not may_precede_recovery(
@@ -131,8 +125,6 @@ def _format_request_id(write: Write) -> str:
 def _check_record_share(replica: Replica, write: Write) -> None:
     """Raise if the publisher's records take too much of the voters' memory. A repeat adds none."""
     history, free_bytes = replica.state.history, replica.space.find_free_record_bytes()
-    if replica.log.configuration.version < PROTOCOL_VERSION_6:
-        free_bytes = min(free_bytes, estimate_legacy_free_bytes(history))
     if free_bytes == math.inf or replica.record_limiter.acquire_share(history, write, free_bytes):
         return
     if replica.state.find_new_rows(write).any():
@@ -186,7 +178,4 @@ def _build_command(
     key_time_ms = get_issue_time_ms(write.request_id) - RETENTION_MS
     time_ms = min(key_time_ms, compute_eviction_time_ms(replica))
     time_ms -= time_ms % 1000  # Members evict a second's records together.
-    is_upgraded = replica.log.configuration.version >= PROTOCOL_VERSION_6
-    if is_upgraded and isinstance(request, AuthorizedWriteRequest):
-        return AttributedWrite(write, time_ms, request.entry_peer)
-    return TimedWrite(write, time_ms)
+    return AttributedWrite(write, time_ms, request.entry_peer)

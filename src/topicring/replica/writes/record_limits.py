@@ -10,7 +10,6 @@ from collections.abc import Iterable
 from topicring.model.errors import OverloadedError
 from topicring.model.keys import split_keys
 from topicring.protocol.commands import DecodedCommand, Write
-from topicring.replica.state import history
 from topicring.replica.state.history import RETENTION_MS, RequestHistory
 from topicring.replica.state.range_state import RangeState
 from topicring.replica.state.record_run import PART_MEMORY_BYTES, ROW_MEMORY_BYTES
@@ -36,15 +35,6 @@ _REFUNDED_KEYS_PER_MATCH = 2
 _GUARANTEED_ALLOWANCE_SHARE = 0.01
 # A repeat grows only the log, which checkpoints trim at this rate.
 _REPEATED_KEYS_PER_SECOND = 20_000
-
-
-def estimate_legacy_free_bytes(records: RequestHistory) -> int:
-    """Return how far the records can grow within the limits of a member of release 0.5.0."""
-    request_bytes = (history.HARD_REQUEST_LIMIT - records.request_count) * _estimate_index_bytes(
-        1, 1
-    )
-    row_bytes = (history.HARD_ROW_LIMIT - records.row_count) * ROW_MEMORY_BYTES
-    return max(0, min(request_bytes, row_bytes))
 
 
 def _estimate_index_bytes(request_count: int, row_count: int) -> int:

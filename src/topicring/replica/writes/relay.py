@@ -10,11 +10,12 @@ from topicring.model.errors import (
 from topicring.model.ring import Member
 from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.protocol.replica_messages import (
+    AUTHORIZED_BULK_WRITE,
+    AUTHORIZED_WRITE,
     Redirect,
     Registration,
     WriteRequest,
     WriteResult,
-    build_write_call,
 )
 from topicring.replica.replica import Replica
 from topicring.transport.endpoint import Endpoint
@@ -34,7 +35,7 @@ async def relay_write(
     is_bulk = len(write.rows if isinstance(write, Registration) else write.keys) > MAX_INLINE_BYTES
     timeout = RELAYED_TIMEOUT_FRACTION * request.timeout
     relayed = replace(request, timeout=timeout, may_relay=False)
-    method, relayed = build_write_call(relayed, leader.peer, is_bulk)
+    method = AUTHORIZED_BULK_WRITE if is_bulk else AUTHORIZED_WRITE
     call = endpoint.call(leader.peer, method, relayed, request.timeout, request.hold_duration)
     if not (await asyncio.wait([call], timeout=request.hold_duration + LEADER_CHECK_DELAY))[0]:
         # This member hears of an election long before the coordinator does.

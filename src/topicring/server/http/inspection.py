@@ -90,7 +90,7 @@ class InspectionHandlers:
         for name, decision in sorted(decisions.items(), key=lambda item: not item[1].final):
             if decision.reason:
                 return msgspec.structs.replace(decision, reason=f"worker {name}: {decision.reason}")
-        return api.StopDecision(None, all(decision.reserved for decision in decisions.values()))
+        return api.StopDecision(None)
 
     def list_operations(self) -> list[Operation]:
         return [
@@ -122,8 +122,7 @@ class InspectionHandlers:
 
     async def _get_exchange(self, call: RoutedRequest) -> Response:
         """Return the exchange's manifest."""
-        limit = self._peer.coordinator.get_metadata_limit()
-        return Response(encode_json(api.describe_exchange(self._peer.manifest, limit)))
+        return Response(encode_json(api.describe_exchange(self._peer.manifest)))
 
     async def _get_status(self, call: RoutedRequest) -> Response:
         """Return this peer's state."""

@@ -185,8 +185,6 @@ class ReadHandlers:
             call.get_timeout(),
             parse_boolean(call.parameters, "durable"),
         )
-        if rows is None:
-            return Response(encode_json(api.DigestPage(None, b"", None)))
         next_cursor = None if next_start is None else encode_cursor(next_start, listing)
         return Response(encode_json(api.DigestPage(rows.key_data, rows.payloads, next_cursor)))
 

@@ -252,7 +252,6 @@ class WriteHandlers:
         return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=False)
 
     async def _register_rows(self, call: RoutedRequest, batch: DescriptorBatch) -> list[RowResult]:
-        self._coordinator.check_metadata_sizes(batch)
         refund_rows = None
         if charges := self._list_charges(call.get_claims(), len(batch)):
             refund_rows = await self._coordinator.charge_accounts(charges, call.get_timeout())

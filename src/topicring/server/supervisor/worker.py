@@ -13,7 +13,7 @@ from topicring.model.capacity import decode_capacity
 from topicring.model.diagnosis import Finding
 from topicring.model.errors import InvalidRequestError, TopicringError, UnavailableError
 from topicring.model.ring import PeerInfo
-from topicring.model.worker_names import WORKER_PROTOCOL_VERSION, build_worker_name
+from topicring.model.worker_names import build_worker_name
 from topicring.protocol.state_size import StateSize
 from topicring.runtime.diagnostics import ActiveWarning, format_bytes
 from topicring.runtime.tasks import gather_results
@@ -215,16 +215,6 @@ class Worker:
 def find_growth_obstacle(range_map: RangeMap, local: PeerInfo) -> str | None:
     """Return why no worker may be added. The capacity of `local` is that of the new share."""
     records = range_map.get_records()
-    if old_names := sorted(
-        member.peer.name
-        for record in records
-        for member in record.members + record.absent_members
-        if member.peer.version < WORKER_PROTOCOL_VERSION
-    ):
-        return (
-            f"workers need an upgraded ring, and {len(old_names)} peers run release 0.5.0, such "
-            f"as {old_names[0]}; the others start once all are upgraded or removed"
-        )
     levels = local.memory_level, local.disk_level
     memory_bytes, disk_bytes = (int(decode_capacity(level)) for level in levels)
     for record in records:
