@@ -12,7 +12,7 @@ import pytest
 
 from tests.support.faults.exchange import CONDITION_TIMEOUT, get_loopback_host
 from tests.support.releases import PREVIOUS_RELEASE, RELEASE_COMMITS, get_release_python
-from topicring import Client, InvalidRequestError, TopicringError
+from topicring import Client, InvalidRequestError, OverloadedError, TopicringError
 
 ROW_COUNT = 3000
 VECTORS = np.random.default_rng(0).random((ROW_COUNT + 1, 16), np.float32)
@@ -94,32 +94,34 @@ def test_stopped_ring_starts_with_every_descriptor(tmp_path, release, peer_count
         assert len(rows) == ROW_COUNT + 1 and rows.items() > expected.items()
 
 
-def test_upgraded_peer_asks_older_ones_only_what_they_can_evaluate(tmp_path):
+@pytest.mark.parametrize("is_entry_upgraded", [True, False])
+def test_two_releases_answer_only_the_filters_on_which_they_agree(tmp_path, is_entry_upgraded):
+    """Only the entry peer has its release, so one of the two ranges has only the other."""
     python = get_release_python(PREVIOUS_RELEASE)
     state, _ = create_stopped_ring(python, tmp_path, 10)
+    entry, others = state["peers"][:1], state["peers"][1:]
     with contextlib.ExitStack() as resources:
-        for peer in state["peers"][1:]:
+        for peer in others if is_entry_upgraded else entry:
             process = subprocess.Popen([python, *peer["command"][1:]], stderr=subprocess.DEVNULL)
             resources.enter_context(process)
             resources.callback(process.terminate)
-        resources.enter_context(start_peers({"peers": state["peers"][:1]}))
-        client = resources.enter_context(
-            Client(state["peers"][0]["url"], timeout=CONDITION_TIMEOUT)
-        )
+        resources.enter_context(start_peers({"peers": entry if is_entry_upgraded else others}))
+        client = resources.enter_context(Client(entry[0]["url"], timeout=CONDITION_TIMEOUT))
         options = {"k": 1000, "allow_partial": False, "fields": ["absent"]}
         deadline = time.monotonic() + CONDITION_TIMEOUT
         while not all(is_ready(peer["url"]) for peer in state["peers"]):
             assert time.monotonic() < deadline, "a peer did not become ready"
             time.sleep(0.5)
-        for conditions in (None, {"metadata/title": {"prefix": "Sn"}}):
+        utc_bound = {"metadata/title": {"gt": {"utc": "2024-01-01T00:00:00Z"}}}
+        for conditions in (None, {"any_of": [utc_bound, {"metadata/title": {"prefix": "Sn"}}]}):
             single = client.query(VECTORS[0], filter=conditions, **options)
             [batched] = client.query_many(VECTORS[:1], filter=conditions, **options)
             assert single.results == batched.results and single.stats.ranges_searched == 2
             assert [hit.metadata for hit in single.results] == [{}] * 1000
-        with pytest.raises(InvalidRequestError, match=r"need release 0\.6"):
-            client.query(VECTORS[0], filter={"metadata.title": {"words": "snø"}})
-        with pytest.raises(InvalidRequestError, match=r"need release 0\.6"):
-            client.count_facets(VECTORS[0], facets=["publisher"])
+        for condition in ({"words": "snø"}, {"gt": {"time": "2024"}}):
+            with pytest.raises(InvalidRequestError if is_entry_upgraded else OverloadedError):
+                client.query(VECTORS[0], filter={"metadata.title": condition}, timeout=2, **options)
+            assert client.query(VECTORS[0], **options).stats.ranges_searched == 2
 
 
 def test_sync_works_against_a_ring_of_the_previous_release(tmp_path):

@@ -11,10 +11,9 @@ from typing import Any
 
 import msgspec
 
-from topicring.model.api import RegisterRequest
+from topicring.model.api import MAX_ANY_OF_DEPTH, RegisterRequest
 from topicring.model.descriptor import validate_publisher, validate_source
 from topicring.model.errors import InvalidRequestError
-from topicring.model.filters import MAX_ANY_OF_DEPTH
 
 Vector = Iterable[Any]  # Numbers: a list, a tuple, a one-dimensional array, ...
 Metadata = dict[str, Any]

@@ -15,10 +15,10 @@ from topicring.coordinator.search import AnswerCallback, SearchPlan
 from topicring.curve.interval import Interval
 from topicring.model.descriptor import get_source_field
 from topicring.model.errors import InvalidRequestError, OverloadedError
-from topicring.model.filters import Filter
-from topicring.model.query import ClientQuery, Query, Version5Query
+from topicring.model.filters import Filter, list_text_tests
+from topicring.model.query import ClientQuery, Query
 from topicring.model.ring import RangeRecord, get_live_members
-from topicring.model.versions import PROTOCOL_VERSION_6
+from topicring.model.versions import PROTOCOL_VERSION_7
 from topicring.protocol.replica_messages import (
     HITS_DECODER,
     SELECT_OR_SKIP,
@@ -69,18 +69,8 @@ def build_select_request(
     timeout: float,
     client_id: int,
 ) -> SelectRequest:
-    """A member of release 0.5 returns whole payloads, so the entry peer applies `fields` too."""
-    sent: list[Any] = queries
-    if record.protocol_version < PROTOCOL_VERSION_6:
-        sent = [(_convert_to_version_5(query), number) for query, number in queries]
     version = record.generation, record.configuration_index
-    return SelectRequest(interval, sent, filters, version, timeout, False, client_id)
-
-
-def _convert_to_version_5(query: Query) -> Version5Query:
-    if query.facets:  # Only a member of release 0.5 that is not live can get it, and refuses it.
-        return query
-    return Version5Query(query.vector, query.k, query.radius, query.is_distinct, query.after)
+    return SelectRequest(interval, queries, filters, version, timeout, False, client_id)
 
 
 class FilteredSearchPlan(SearchPlan):
@@ -92,8 +82,8 @@ class FilteredSearchPlan(SearchPlan):
         self.is_withheld = False  # The last `select_batch` lacked a slot.
         self.request_count = 0
         self._claim = claim
-        has_newer_clause = any(clause.needs_version_6 for clause in query.filter)
-        self._needs_version_6 = has_newer_clause or bool(query.facets)
+        text_tests = list_text_tests(query.filter)
+        self._needs_version_7 = any(test.depends_on_version for test in text_tests)
         self._needed_count = self._last_batch_size = 0
 
     def start(self, timeout: float, callback: AnswerCallback) -> Fanout[Any, Any]:
@@ -128,7 +118,7 @@ class FilteredSearchPlan(SearchPlan):
         if batch := super().select_batch(unasked, is_round_over):
             self.request_count += len(batch)
             self._last_batch_size = len(batch)
-            if self._needs_version_6:
+            if self._needs_version_7:
                 self._check_versions(batch)
         return batch
 
@@ -169,8 +159,8 @@ class FilteredSearchPlan(SearchPlan):
         for interval in intervals:
             route = self._context.range_map.find_route(interval.start)
             for member in get_live_members(route.record) if route else ():
-                if member.peer.version < PROTOCOL_VERSION_6:
+                if member.peer.version < PROTOCOL_VERSION_7:
                     raise InvalidRequestError(
-                        "facets, time bounds, words, exists, any_of and nested keys need release "
-                        f"0.6 on every member of the searched ranges; upgrade {member.peer.name}"
+                        "release 0.6.0 has other rules for words and for time bounds (but not utc "
+                        f"bounds), and runs on {member.peer.name}; upgrade that peer"
                     )

@@ -30,7 +30,7 @@ from topicring.model.descriptor import encode_metadata, encode_payload
 from topicring.model.filters import compile_filter
 from topicring.model.manifest import Manifest
 
-_FILTER = compile_filter({"source": {"words": "source", "prefix": "s"}})
+_CONDITIONS = {"source": {"words": "source", "prefix": "s"}}
 
 
 def warm_up_kernels(manifest: Manifest) -> None:
@@ -68,8 +68,9 @@ def _warm_up_hits() -> None:
     encoded, _ = encode_hits(
         list_columns([_build_example(title_bytes=1)]), bytes(HIT_DTYPE.itemsize)
     )
-    match_hits(_FILTER, encoded, np.ones(1, np.bool_))
-    extract_values((_FILTER[0].field,), encoded)
+    clauses = compile_filter(_CONDITIONS)
+    match_hits(clauses, encoded, np.ones(1, np.bool_), lambda _: None)
+    extract_values((clauses[0].field,), encoded)
 
 
 def _warm_up_merges() -> None:
@@ -82,7 +83,7 @@ def _warm_up_merges() -> None:
 
 def _warm_up_field_indexes() -> None:
     ensure_index(segment := _build_example(), None)
-    for clauses in (_FILTER, compile_filter({"source": "source"})):
+    for clauses in (compile_filter(_CONDITIONS), compile_filter({"source": "source"})):
         RowLookup(segment, 0, True, lambda _: None).narrow_segment(segment.search_segment, clauses)
 
 

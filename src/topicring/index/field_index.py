@@ -5,7 +5,6 @@ derived data, and takes no memory until a filter reads the header.
 """
 
 import itertools
-import unicodedata
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
@@ -31,8 +30,8 @@ from topicring.index.values import join_strings
 from topicring.model.words import fold_text
 from topicring.storage.files import FileStore, MemoryFileStore, StoredFile
 
-# A stored index of another version is dropped. Which characters are letters is part of it.
-INDEX_VERSION = f"1/{unicodedata.unidata_version}"
+# A stored index of another version is dropped. The rules for words and times are part of it.
+INDEX_VERSION = "2"
 # Testing every payload of a smaller segment takes about as long as a lookup and a search.
 MIN_INDEXED_ROWS = 128
 # From this encoded size on, a build takes tens of milliseconds, and its result is stored.
@@ -40,7 +39,7 @@ MIN_LARGE_BYTES = 8 << 20
 
 _MAX_SAMPLE_ROWS = 1024
 _MIN_ROWS_PER_SAMPLE = 32
-_CHUNK_BYTES = 256 << 10  # Of payloads. Folding them holds the GIL for 3 ms if none is ASCII.
+_CHUNK_BYTES = 256 << 10  # Of payloads.
 # A lookup reads every run, and a build holds 8 bytes for each posting of one.
 _MIN_RUN_POSTINGS = 1 << 20
 _PAYLOAD_BYTES_PER_RUN_POSTING = 64
@@ -195,7 +194,7 @@ def _sort_runs(
         for postings in (
             hash_entries(entries, offsets, entry_rows, splitters, splitter_offsets),
             words,
-            hash_words(fold_text(lines.decode()).encode(), owners),
+            hash_words(fold_text(lines), owners),
         ):
             if count + len(postings) > len(run):
                 run[:count].sort()

@@ -1,6 +1,7 @@
 """Tests the payloads of encoded hits against a filter, and extracts the values of fields."""
 
 import functools
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -29,6 +30,10 @@ from topicring.model.words import fold_text
 Mask = NDArray[np.bool_]
 
 _SPACE = ord(" ")
+# In the units of `index.view`.
+_CLAUSE_WORK = 300
+_TESTED_BYTES_PER_WORK = 16
+_FOLDED_BYTES_PER_WORK = 4
 
 
 class _Program(NamedTuple):
@@ -43,31 +48,31 @@ class _Program(NamedTuple):
     has_words: bool
 
 
-def match_hits(clauses: Filter, hit_data: bytes, is_tested: Mask) -> Mask:
-    """Return which of the encoded hits that are tested satisfy `clauses`."""
+def match_hits(
+    clauses: Filter, hit_data: bytes, is_tested: Mask, add_work: Callable[[int], None]
+) -> Mask:
+    """Return which of the encoded hits that are tested satisfy `clauses`.
+
+    `add_work` gets the work of each step before that step, and may raise to prevent it.
+    """
     is_match = is_tested
     for clause in clauses:
         modifier = clause.modifier
         if isinstance(modifier, AnyOf):
             is_found = np.zeros_like(is_match)
             for alternative in modifier.filters:
-                is_found |= match_hits(alternative, hit_data, is_match & ~is_found)
+                is_found |= match_hits(alternative, hit_data, is_match & ~is_found, add_work)
         else:
+            add_work(_CLAUSE_WORK + len(hit_data) // _TESTED_BYTES_PER_WORK)
             is_found, lines, owners = _test_elements(hit_data, is_match, *_build_program(clause))
             if lines and isinstance(modifier, TextTest):
-                words = b" ".join(modifier.words) + b" "
-                _find_words(_fold_lines(lines), owners, words, is_found)
+                if not lines.isascii():
+                    add_work(len(lines) // _FOLDED_BYTES_PER_WORK)
+                    lines = fold_text(lines)
+                add_work(len(modifier.words) * len(lines) // _TESTED_BYTES_PER_WORK)
+                _find_words(lines, owners, b" ".join(modifier.words) + b" ", is_found)
         is_match = is_match & ~is_found if clause.is_negated else is_found
     return is_match
-
-
-def count_clauses(clauses: Filter) -> int:
-    return sum(
-        sum(map(count_clauses, clause.modifier.filters))
-        if isinstance(clause.modifier, AnyOf)
-        else 1
-        for clause in clauses
-    )
 
 
 def extract_values(fields: tuple[Field, ...], hit_data: bytes) -> list[bytes]:
@@ -88,14 +93,6 @@ def _build_program(clause: Clause) -> _Program:
         isinstance(modifier, Existence),
         bool(test.times and test.times.is_rfc_3339),
         bool(test.words),
-    )
-
-
-def _fold_lines(lines: bytes) -> bytes:
-    if lines.isascii():
-        return lines
-    return b"\n".join(
-        line if line.isascii() else fold_text(line.decode()).encode() for line in lines.split(b"\n")
     )
 
 

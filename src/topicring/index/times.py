@@ -7,10 +7,10 @@ from topicring.index.spans import Bytes
 from topicring.model.filters import STRING_TAG
 from topicring.model.times import SECONDS_PER_DAY, TIME_KEY_BYTES
 
-_COLON, _MINUS, _PLUS, _POINT, _SPACE, _ZERO, _NINE, _LETTER_T, _LETTER_Z = b":-+. 09tz"
-_SEPARATORS = np.frombuffer(b"--t::", np.uint8)  # Before the month, day, hour, minute and second.
+_COLON, _COMMA, _MINUS, _PLUS, _POINT, _SPACE, _ZERO, _NINE, _LETTER_T, _LETTER_Z = b":,-+. 09tz"
 _MONTH_STARTS = np.cumsum([0, 31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31])
-_YEAR_END = 5  # In a value key, which starts with a tag. Each later part takes 3 bytes.
+# In a value key, which starts with a tag.
+_YEAR_END, _MONTH_END, _DAY_END, _SECOND_END = 5, 8, 11, 20
 _INVALID = 1 << 20  # Exceeds the limit of every part.
 
 
@@ -18,43 +18,88 @@ _INVALID = 1 << 20  # Exceeds the limit of every part.
 def convert_to_time_key(key: Bytes, stop: int, is_rfc_3339: bool) -> int:
     """Replace the value key `key[:stop]` by its time key. Return that length, or 0 if it has none.
 
-    Unless `is_rfc_3339`, any text has one that is a year, or starts with an ISO 8601 month.
+    Unless `is_rfc_3339`, any text has one that is a year, or starts with an ISO 8601 month. A
+    change of this rule needs a new `INDEX_VERSION`, and a new subclass of `TextTest`.
     """
     if stop < _YEAR_END or key[0] != STRING_TAG:
         return 0
     zero = stop - stop  # A literal compiles callees again.
-    end, part_count = zero + _YEAR_END, zero
-    year = 100 * _read_pair(key, end - 4, stop) + _read_pair(key, end - 2, stop)
-    while part_count < len(_SEPARATORS) and _has_part(key, end, stop, part_count):
-        end, part_count = end + 3, part_count + 1
-    month = _read_pair(key, zero + 6, stop) if part_count > 0 else zero + 1
-    day = _read_pair(key, zero + 9, stop) if part_count > 1 else 1
-    hour = _read_pair(key, zero + 12, stop) if part_count > 2 else 0
-    minute = _read_pair(key, zero + 15, stop) if part_count > 3 else 0
-    second = _read_pair(key, zero + 18, stop) if part_count > 4 else 0
-    if year > 9999 or (not part_count and end < stop) or not 1 <= month <= 12:
+    year = 100 * _read_pair(key, zero + 1, stop) + _read_pair(key, zero + 3, stop)
+    has_month = _has_part(key, zero + _YEAR_END, stop, _MINUS)
+    has_day = has_month and _has_part(key, zero + _MONTH_END, stop, _MINUS)
+    month = _read_pair(key, zero + _YEAR_END + 1, stop) if has_month else zero + 1
+    day = _read_pair(key, zero + _MONTH_END + 1, stop) if has_day else 1
+    if year > 9999 or (not has_month and stop > _YEAR_END) or not 1 <= month <= 12:
         return 0
     day_count = _count_days(year, month) + day
-    if day < 1 or day_count > _count_days(year, month + 1) or hour > 23 or minute > 59:
+    if day < 1 or day_count > _count_days(year, month + 1):
         return 0
+    hour, minute, second, part_count, end = _read_time_of_day(key, stop if has_day else zero)
+    # After a space, a number alone may start other text, as in "24h mean" or "10-20 cm".
+    is_bare_hour = part_count == 1 and key[_DAY_END] == _SPACE
     fraction_start = end + 1
-    if part_count == 5 and _is_digit(key, fraction_start, stop) and key[end] == _POINT:
+    if part_count and not is_bare_hour and _has_fraction(key, end, stop):
+        if part_count < 3:  # Of an hour or a minute.
+            return 0
         end = fraction_start
         while _is_digit(key, end, stop):
             end += 1
-    if is_rfc_3339 and not (part_count == 5 and _is_rfc_3339_offset(key, end, stop)):
+    if is_rfc_3339 and not (
+        fraction_start == _SECOND_END + 1
+        and key[_SECOND_END] != _COMMA
+        and hour < 24
+        and _is_rfc_3339_offset(key, end, stop)
+    ):
         return 0
-    offset = _read_offset(key, end, stop) if part_count > 2 else 0
+    offset, offset_end = _read_offset(key, end, stop if part_count else zero)
+    offset = 0 if is_bare_hour and offset_end < stop else offset
+    while end > fraction_start and key[end - 1] == _ZERO:
+        end -= 1
+    max_hour = 23 if minute or second or end > fraction_start else 24  # That ends the day.
     seconds = day_count * SECONDS_PER_DAY + 3600 * hour + 60 * minute + min(second, 59) - offset
-    if offset == _INVALID or second > 59 + ((seconds + 1) % SECONDS_PER_DAY == 0):
+    max_second = 59 + ((seconds + 1) % SECONDS_PER_DAY == 0)
+    if offset == _INVALID or hour > max_hour or minute > 59 or second > max_second:
         return 0
     for index in range(TIME_KEY_BYTES):
         key[index] = (2 * seconds + (second == 60)) >> 8 * (TIME_KEY_BYTES - 1 - index) & 0xFF
-    while end > fraction_start and key[end - 1] == _ZERO:
-        end -= 1
     for index in range(fraction_start, end):
         key[TIME_KEY_BYTES + index - fraction_start] = key[index]
     return TIME_KEY_BYTES + max(end - fraction_start, 0)
+
+
+@compile_kernel(forceinline=True)
+def _read_time_of_day(key: Bytes, stop: int) -> tuple[int, int, int, int, int]:
+    """Return the hour, minute and second after the date, how many of them it has, and their end."""
+    start = end = stop - stop + _DAY_END + 1
+    while _is_digit(key, end, stop):
+        end += 1
+    digit_count, hour = end - start, _read_pair(key, start, stop)
+    is_after_letter = digit_count > 0 and key[_DAY_END] | 0x20 == _LETTER_T
+    if is_after_letter and (digit_count == 4 or digit_count == 6):
+        second = _read_pair(key, start + 4, stop) if digit_count == 6 else 0
+        return hour, _read_pair(key, start + 2, stop), second, digit_count // 2, end
+    if digit_count != 2 or not (is_after_letter or key[_DAY_END] == _SPACE):
+        return _INVALID * is_after_letter, 0, 0, 0, end
+    if not _has_part(key, end, stop, _COLON):
+        is_hour = is_after_letter or hour < 24
+        return hour * is_hour, 0, 0, 1 if is_hour else 0, end
+    minute = _read_pair(key, end + 1, stop)
+    if not _has_part(key, end + 3, stop, _COLON):
+        return hour, minute, 0, 2, end + 3
+    return hour, minute, _read_pair(key, end + 4, stop), 3, end + 6
+
+
+@compile_kernel(forceinline=True)
+def _has_fraction(key: Bytes, start: int, stop: int) -> bool:
+    """A comma may instead precede the next date of a list."""
+    if not _is_digit(key, start + 1, stop):
+        return False
+    is_date = (
+        _read_pair(key, start + 1, stop) + _read_pair(key, start + 3, stop) < _INVALID
+        and _has_part(key, start + 5, stop, _MINUS)
+        and _has_part(key, start + 8, stop, _MINUS)
+    )
+    return bool(key[start] == _POINT or (key[start] == _COMMA and not is_date))
 
 
 @compile_kernel(forceinline=True)
@@ -66,13 +111,11 @@ def _count_days(year: int, month: int) -> int:
 
 
 @compile_kernel(forceinline=True)
-def _has_part(key: Bytes, start: int, stop: int, part: int) -> bool:
-    """Return whether `key[start:]` begins with the separator of `part` and exactly two digits."""
+def _has_part(key: Bytes, start: int, stop: int, separator: int) -> bool:
+    """Return whether `key[start:]` begins with `separator` and exactly two digits."""
     if _read_pair(key, start + 1, stop) == _INVALID or _is_digit(key, start + 3, stop):
         return False
-    if _SEPARATORS[part] == _LETTER_T:
-        return bool(key[start] | 0x20 == _LETTER_T or key[start] == _SPACE)
-    return bool(key[start] == _SEPARATORS[part])
+    return bool(key[start] == separator)
 
 
 @compile_kernel(forceinline=True)
@@ -88,21 +131,26 @@ def _is_rfc_3339_offset(key: Bytes, start: int, stop: int) -> bool:
 
 
 @compile_kernel(forceinline=True)
-def _read_offset(key: Bytes, start: int, stop: int) -> int:
-    """Return the seconds of `+hh[[:]mm[:ss]]` after an optional space: 0 if absent, or _INVALID."""
+def _read_offset(key: Bytes, start: int, stop: int) -> tuple[int, int]:
+    """Read `+hh[[:]mm[:ss]]` after an optional space.
+
+    Return its seconds, which are 0 if it is absent and may be _INVALID, and its end.
+    """
     start += start < stop and key[start] == _SPACE
-    hours = _read_pair(key, start + 1, stop)
+    hours, end = _read_pair(key, start + 1, stop), start + 3
     if hours == _INVALID or (key[start] != _PLUS and key[start] != _MINUS):
-        return 0
-    minute_start = start + 3 + (start + 3 < stop and key[start + 3] == _COLON)
+        return 0, start
+    minute_start = end + (end < stop and key[end] == _COLON)
     minutes, seconds = _read_pair(key, minute_start, stop), _read_pair(key, minute_start + 3, stop)
     if minutes == _INVALID:
         minutes = seconds = 0
     elif seconds == _INVALID or key[minute_start + 2] != _COLON:
-        seconds = 0
+        seconds, end = 0, minute_start + 2
+    else:
+        end = minute_start + 5
     if hours > 23 or minutes > 59 or seconds > 59:
-        return _INVALID
-    return (3600 * hours + 60 * minutes + seconds) * (1 if key[start] == _PLUS else -1)
+        return _INVALID, end
+    return (3600 * hours + 60 * minutes + seconds) * (1 if key[start] == _PLUS else -1), end
 
 
 @compile_kernel(forceinline=True)

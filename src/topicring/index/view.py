@@ -7,7 +7,7 @@ import contextlib
 import itertools
 import math
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -18,7 +18,7 @@ from topicring.curve.rotation import Rotation
 from topicring.index.columns import ColumnsList
 from topicring.index.field_index import MIN_INDEXED_ROWS, ensure_index, lacks_index
 from topicring.index.field_lookup import BLOCK_WORK, RowLookup
-from topicring.index.filtered_search import count_clauses, extract_values, match_hits
+from topicring.index.filtered_search import extract_values, match_hits
 from topicring.index.hits import PendingHits, encode_hits
 from topicring.index.pending_search import MAX_PASS_SEARCHES, PendingSearch, run_searches
 from topicring.index.search.searcher import BEFORE_ALL_ROWS, HIT_DTYPE, Searcher
@@ -37,9 +37,7 @@ from topicring.storage.files import FileStore
 _BUILD_WAIT_SHARE = 1 / 4
 _BUILD_BYTES_PER_WORK = 4
 _POSTINGS_PER_BLOCK = 2048
-_PART_WORK = 300  # For each clause.
 _PAYLOAD_WORK = 20
-_TESTED_BYTES_PER_WORK = 16
 _COLD_READ_WORK = 300  # Of a cached payload.
 _DISK_READ_WORK = 3_000  # More, for each payload that was not.
 _PAGE_ROW_WORK = 40  # Of ordering and encoding a row of a page after the first.
@@ -146,9 +144,8 @@ class TableView:
                 return self._build_result(query, self._read_hits(page, may_block), radius)
             for start in range(0, len(page), part_bytes):
                 part = page[start : start + part_bytes]
-                self.work += matches.add_hits(
-                    self._read_hits(part, may_block), len(part) // _HIT_BYTES
-                )
+                hit_data, hit_count = self._read_hits(part, may_block), len(part) // _HIT_BYTES
+                self.work += matches.add_hits(hit_data, hit_count, self._add_work)
                 if len(matches.hits) == k:
                     return self._build_result(query, matches.encode_hits(), matches.hits[-1][0])
             if len(hits) < page_rows:
@@ -283,11 +280,15 @@ class _Matches:
         self._sources: set[bytes] = set()
         self._value_bytes = 0
 
-    def add_hits(self, hit_data: bytes, hit_count: int) -> int:
-        """Test the encoded hits, which follow all earlier ones, and return the work."""
+    def add_hits(self, hit_data: bytes, hit_count: int, add_work: Callable[[int], None]) -> int:
+        """Test the encoded hits, which follow all earlier ones.
+
+        `add_work` gets the filter's work in advance. Return the other work.
+        """
         query, work = self._query, _PAYLOAD_WORK * hit_count
-        work += count_clauses(query.filter) * (_PART_WORK + len(hit_data) // _TESTED_BYTES_PER_WORK)
-        is_match = match_hits(query.filter, hit_data, np.ones(hit_count, np.bool_)).tolist()
+        is_match = match_hits(
+            query.filter, hit_data, np.ones(hit_count, np.bool_), add_work
+        ).tolist()
         if not any(is_match):
             return work
         hits = HITS_DECODER.decode(hit_data)

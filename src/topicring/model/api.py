@@ -18,6 +18,7 @@ from topicring.model.manifest import Manifest
 DEFAULT_K = 20
 MAX_K = 1_000
 MAX_FACET_K = 10_000
+MAX_ANY_OF_DEPTH = 4  # `model.filters` has the other limits of a filter.
 MAX_FACET_HITS = 100_000  # Within `max_distance`, if there is no `k`.
 MAX_FACET_COUNT = 16
 MAX_RANGES = 1_000_000

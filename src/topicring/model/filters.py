@@ -8,11 +8,13 @@ A bound that is a time gives an interval of the time keys of `model.times` inste
 
 import re
 import reprlib
+from collections.abc import Iterator
 from decimal import Decimal
 from typing import Any
 
 import msgspec
 
+from topicring.model.api import MAX_ANY_OF_DEPTH
 from topicring.model.errors import InvalidRequestError, TooLargeError
 from topicring.model.misspellings import find_expected_format
 from topicring.model.times import ALL_TIME_KEYS, parse_time
@@ -24,7 +26,6 @@ MAX_TOTAL_CONDITION_COUNT = 64  # An empty alternative counts as one.
 MAX_LISTED_VALUE_COUNT = 1_000
 MAX_WORD_COUNT = 64
 MAX_FILTER_BYTES = 64 << 10
-MAX_ANY_OF_DEPTH = 4
 MAX_POINTER_DEPTH = 16
 
 FALSE_TAG, TRUE_TAG, NEGATIVE_TAG, ZERO_TAG, POSITIVE_TAG, STRING_TAG = range(1, 7)
@@ -41,7 +42,7 @@ _TIME_FORMATS = {
 _INVALID_ESCAPE_PATTERN = re.compile("~(?![01])")
 
 # The steps from a payload to a value. Each is the JSON text of a member's name, and a colon. In a
-# list, that name is an index. Protocol version 5 needs two steps, so the second may be b"".
+# list, that name is an index. A second step of b"" is ignored.
 Field = tuple[bytes, ...]
 
 
@@ -56,6 +57,15 @@ class TextTest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
 
     times: TimeInterval | None
     words: tuple[bytes, ...]  # A result of `split_words`.
+
+    @property
+    def depends_on_version(self) -> bool:
+        """Whether release 0.6.0 and later ones can disagree on which texts match."""
+        return bool(self.words or (self.times and not self.times.is_rfc_3339))
+
+
+class Version7TextTest(TextTest, frozen=True, tag=3):
+    """Each test that `depends_on_version`. Release 0.6.0 cannot decode it, and so refuses it."""
 
 
 class Existence(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, tag=1):
@@ -75,18 +85,12 @@ class Clause(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
 
     field: Field
     boundaries: tuple[bytes, ...]  # Ascending: the start and the exclusive end of each interval.
-    # True negates the clause. Protocol version 5 refuses only the structs, whereas it would refuse
-    # a fourth field always.
-    modifier: bool | TextTest | Existence | AnyOf
+    modifier: bool | TextTest | Version7TextTest | Existence | AnyOf  # True negates the clause.
 
     @property
     def is_negated(self) -> bool:
         modifier = self.modifier
         return not modifier.is_present if isinstance(modifier, Existence) else modifier is True
-
-    @property
-    def needs_version_6(self) -> bool:
-        return len(self.field) != 2 or not isinstance(self.modifier, bool)
 
     def list_sources(self) -> list[str] | None:
         """Return the sources of which a match must have one, if the clause lists them."""
@@ -101,15 +105,23 @@ class Clause(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
 Filter = tuple[Clause, ...]  # All must hold.
 
 
+def list_text_tests(clauses: Filter) -> Iterator[TextTest]:
+    for clause in clauses:
+        if isinstance(clause.modifier, TextTest):
+            yield clause.modifier
+        elif isinstance(clause.modifier, AnyOf):
+            for alternative in clause.modifier.filters:
+                yield from list_text_tests(alternative)
+
+
 def compile_filter(conditions: dict[str, Any]) -> Filter:
     """`conditions` is JSON that was decoded with `parse_exact_number`.
 
     Raises InvalidRequestError or TooLargeError.
     """
-    clauses = _Compiler().compile_conditions(conditions, "filter", 0)
     if (byte_count := len(msgspec.json.encode(conditions))) > MAX_FILTER_BYTES:
         raise TooLargeError(f"filter must be at most {MAX_FILTER_BYTES} bytes, got {byte_count}")
-    return clauses
+    return _Compiler().compile_conditions(conditions, "filter", 0)
 
 
 class _Compiler:
@@ -187,7 +199,7 @@ class _Compiler:
             else:
                 low, high = _find_interval(operator, operand, operand_path)
                 start, end = max(start, low), min(end, high)
-        modifier = TextTest(times, words) if times or words else False
+        modifier = _build_text_test(times, words) if times or words else False
         if listed_keys is not None:
             keys = [key for key in listed_keys if start <= key < end]
             clauses.append(Clause(field, _list_boundaries(keys), modifier))
@@ -200,14 +212,17 @@ class _Compiler:
         return sorted({encode_key(value, f"{path}[{i}]") for i, value in enumerate(operand)})
 
     def _parse_words(self, operand: Any, path: str) -> tuple[bytes, ...]:
-        if isinstance(operand, str) and len(operand) > MAX_FILTER_BYTES:
-            raise TooLargeError(f"{path} must be at most {MAX_FILTER_BYTES} bytes")
         if not isinstance(operand, str) or not (words := split_words(operand)):
             raise InvalidRequestError(
                 f"{path} must be a string with a letter or a digit, got {_format_value(operand)}"
             )
         self._count_parts("words", len(words), MAX_WORD_COUNT)
         return words
+
+
+def _build_text_test(times: TimeInterval | None, words: tuple[bytes, ...]) -> TextTest:
+    test = TextTest(times, words)
+    return Version7TextTest(times, words) if test.depends_on_version else test
 
 
 def _check_list(operand: Any, path: str) -> list[Any]:

@@ -10,20 +10,13 @@ from topicring.model.filters import Field, Filter
 UNSENT_VALUES = b"?"
 
 
-class Version5Query(
-    msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False
-):
+class Query(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
     vector: bytes  # Canonical little-endian float32.
     k: int
     radius: float = math.inf  # Inclusive.
     is_distinct: bool = False  # Only the first qualifying descriptor of each source.
     after: tuple[float, bytes] | None = None  # A (distance, key) that every hit must exceed.
     filter: Filter = ()
-
-
-class Query(Version5Query, frozen=True, gc=False):
-    """Protocol version 5 refuses its two fields even if unset. They change only the payloads."""
-
     fields: tuple[str, ...] | None = None  # The top-level metadata keys that a payload keeps.
     facets: tuple[Field, ...] = ()  # A payload becomes a line with the JSON text of each.
 

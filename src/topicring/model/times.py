@@ -18,7 +18,7 @@ _RFC_3339_PATTERN = re.compile(r".{10}[T ]\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d
 _ISO_8601_PATTERN = re.compile(
     r"""(?P<year>\d{4}) (-(?P<month>\d\d) (-(?P<day>\d\d)
         ([T ](?P<hour>[01]\d|2[0-3])
-            (:(?P<minute>[0-5]\d) (:(?P<second>[0-5]\d|60) (\.(?P<fraction>\d+))? )? )?
+            (:(?P<minute>[0-5]\d) (:(?P<second>[0-5]\d|60) ([.,](?P<fraction>\d+))? )? )?
             (Z | \ ?(?P<sign>[+-]) (?P<offset>([01]\d|2[0-3]) (:?[0-5]\d (:[0-5]\d)? )? ))?
         )? )? )?""",
     re.ASCII | re.IGNORECASE | re.VERBOSE,

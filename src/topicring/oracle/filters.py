@@ -21,11 +21,15 @@ _COMPARISONS: dict[str, Callable[[Any, Any], bool]] = {
     "lte": operator.le,
     "prefix": str.startswith,
 }
-_RFC_3339 = r"\d{4}-\d\d-\d\d[Tt ]\d\d:\d\d:\d\d(\.\d+)?([Zz]|[+-]\d\d:\d\d)"
-_ISO_8601_PREFIX = (
-    r"(\d{4})(?:\Z|-(\d\d)(?!\d)(?:-(\d\d)(?!\d)(?:[Tt ](\d\d)(?!\d)"
-    r"(?::(\d\d)(?!\d)(?::(\d\d)(?!\d)(\.\d+)?)?)?"
-    r"(?: ?([+-])(\d\d)(?::?(\d\d)(?::(\d\d))?)?)?)?)?)"
+_RFC_3339 = r"\d{4}-\d\d-\d\d[Tt ](?!24)\d\d:\d\d:\d\d(\.\d+)?([Zz]|[+-]\d\d:\d\d)"
+_DATE = r"(\d{4})(?:\Z|-(\d\d)(?!\d)(?:-(\d\d)(?!\d))?)"
+_FRACTION = r"(?:(?:\.|,(?!\d{4}-\d\d-\d\d(?!\d)))(?P<fraction>\d+))?"
+_OFFSET = r"(?: ?(?P<sign>[+-])(?P<hours>\d\d)(?::?(?P<minutes>\d\d)(?::(?P<seconds>\d\d))?)?)"
+# What may follow a date. The first that matches applies.
+_TIMES_OF_DAY = (
+    rf"[Tt ](?P<digits>\d\d(?::\d\d(?!\d)){{1,2}}){_FRACTION}{_OFFSET}?",
+    rf"[Tt](?P<digits>\d+){_FRACTION}{_OFFSET}?",
+    rf" (?P<digits>[01]\d|2[0-3])(?!\d)(?:{_OFFSET}\Z)?",
 )
 
 # The year, month, day, hour, minute and second in UTC, and the fraction.
@@ -90,14 +94,29 @@ def get_value(key: str, descriptor: Mapping[str, Any]) -> Any:
     return value
 
 
-def _list_words(text: str) -> set[str]:
-    groups = itertools.groupby(unicodedata.normalize("NFKC", text).casefold(), str.isalnum)
-    return {"".join(characters) for is_word, characters in groups if is_word}
+def list_words(text: str) -> set[str]:
+    """This follows the interpreter's Unicode, so it holds only for characters of Unicode 14."""
+    text = "".join(itertools.filterfalse(_is_ignored, text))
+    words = [""]
+    for character in unicodedata.normalize("NFKD", text):
+        kind = unicodedata.category(character)[0]
+        if kind in "LN" or (kind == "M" and words[-1]):
+            words[-1] += character
+        elif words[-1]:
+            words.append("")
+    return {re.sub("[i\u0131]\u0307*", "i", word.casefold()) for word in words if word}
+
+
+def _is_ignored(character: str) -> bool:
+    name = unicodedata.name(character, "")
+    if unicodedata.category(character) == "Cf":
+        return name != "ZERO WIDTH SPACE"
+    return "VARIATION SELECTOR" in name or name == "COMBINING GRAPHEME JOINER"
 
 
 def _apply_operator(name: str, element: Any, operand: Any) -> bool:
     if name == "words":
-        return isinstance(element, str) and _list_words(operand) <= _list_words(element)
+        return isinstance(element, str) and list_words(operand) <= list_words(element)
     if name == "in":
         return any(_compare_values(operator.eq, element, item) for item in operand)
     if not isinstance(operand, dict):
@@ -114,23 +133,32 @@ def _apply_operator(name: str, element: Any, operand: Any) -> bool:
 
 def _read_time(text: str) -> _Time:
     """Return the time with which `text` starts, or an empty tuple."""
-    if not (match := re.match(_ISO_8601_PREFIX, text, re.ASCII)):
+    if not (date := re.match(_DATE, text, re.ASCII)):
         return ()
-    year, month, day = (int(part or 1) for part in match.group(1, 2, 3))
-    hour, minute, second, *offset = (int(part or 0) for part in match.group(4, 5, 6, 9, 10, 11))
+    year, month, day = (int(part or 1) for part in date.groups())
+    matches = (re.match(pattern, text[date.end() :], re.ASCII) for pattern in _TIMES_OF_DAY)
+    parts = next((match.groupdict("") for match in matches if match and date[3]), {})
+    digits, fraction = parts.get("digits", "00").replace(":", ""), parts.get("fraction", "")
+    if len(digits) not in ((6,) if fraction else (2, 4, 6)):
+        return ()
+    hour, minute, second = (int(digits[start : start + 2] or 0) for start in (0, 2, 4))
+    offset = [int(parts.get(name) or 0) for name in ("hours", "minutes", "seconds")]
     shift = 2000 - year // 400 * 400  # The calendar repeats, and `datetime` lacks the outer years.
-    is_leap = second == 60
+    is_leap, is_day_end = second == 60, (digits + fraction).rstrip("0") == "24"
     try:
-        time = datetime.datetime(year + shift, month, day, hour, minute, second - is_leap)
+        time = datetime.datetime(
+            year + shift, month, day, hour - 24 * is_day_end, minute, second - is_leap
+        )
         duration = (
             datetime.datetime(1, 1, 1, offset[0], offset[1], offset[2]) - datetime.datetime.min
         )
     except ValueError:
         return ()
-    time += duration if match[8] == "-" else -duration
+    time += datetime.timedelta(is_day_end) + (duration if parts.get("sign") == "-" else -duration)
     if is_leap and time.time() != datetime.time(23, 59, 59):
         return ()
-    return time.year - shift, *time.timetuple()[1:5], time.second + is_leap, Decimal(match[7] or 0)
+    seconds = time.second + is_leap, Decimal(f"0.{fraction}")
+    return time.year - shift, *time.timetuple()[1:5], *seconds
 
 
 def _compare_values(compare: Callable[[Any, Any], bool], *values: Any) -> bool:

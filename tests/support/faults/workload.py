@@ -47,7 +47,7 @@ class Workload:
     max_operations_in_flight = 256
     write_row_counts = (1, 1, 1, 4)
     has_shared_sources = True
-    has_newer_filters = False  # A peer of release 0.5 refuses them.
+    has_newer_filters = False  # A ring with a peer of release 0.6.0 refuses `words`.
 
     def __init__(self, recorder, topics, seed):
         self.recorder = recorder

@@ -1,4 +1,4 @@
-"""A newer condition is refused while a range that it needs has a live member of release 0.5.0."""
+"""A condition whose rule has changed is refused while its range has a live member of 0.6.0."""
 
 import pytest
 from msgspec.structs import replace
@@ -10,24 +10,23 @@ from topicring.model.query import ClientQuery
 from topicring.model.ring import RangeLoad
 from topicring.protocol.replica_messages import SelectReply
 
-TEXT_QUERY = ClientQuery(bytes(16), 1, filter=compile_filter({"metadata.at": {"gt": "2024"}}))
+UNCHANGED_FILTER = {"metadata.at": {"gt": "2024", "lt": {"utc": "2025-01-01T00:00:00Z"}}}
+TEXT_QUERY = ClientQuery(bytes(16), 1, filter=compile_filter(UNCHANGED_FILTER))
 NEWER_FILTERS = [
     {"metadata.at": {"gt": {"time": "2024"}}},
     {"source": {"words": "ice"}},
-    {"metadata.at": {"exists": True}},
-    {"any_of": [{"publisher": "a"}]},
-    {"metadata/a/b": 1},
+    {"any_of": [{"publisher": "a"}, {"any_of": [{"source": {"words": "ice"}}]}]},
 ]
 
 
 @pytest.mark.parametrize("conditions", NEWER_FILTERS)
-@pytest.mark.parametrize(("version", "is_live"), [(5, True), (5, False), (6, True)])
+@pytest.mark.parametrize(("version", "is_live"), [(6, True), (6, False), (7, True)])
 @run_in_virtual_time
 async def test_only_the_newer_filter_of_a_batch_is_refused(version, is_live, conditions):
     query = ClientQuery(bytes(16), 1, filter=compile_filter(conditions))
     exchange = FakeExchange(range_count=1)
     members = [
-        replace(member, peer=replace(member.peer, version=version if member.id == 5 else 6))
+        replace(member, peer=replace(member.peer, version=version if member.id == 5 else 7))
         for member in exchange.true_map.get_record(0).members
     ]
     load = RangeLoad(unreachable_ids=() if is_live else (5,))
@@ -38,9 +37,9 @@ async def test_only_the_newer_filter_of_a_batch_is_refused(version, is_live, con
     )
     text_answer, newer_answer = await exchange.coordinator.query_many([TEXT_QUERY, query], 2.0)
     assert text_answer.missing == []
-    if version == 5 and is_live:
+    if version == 6 and is_live:
         assert isinstance(newer_answer, InvalidRequestError)
-        assert "upgrade g0-4" in str(newer_answer)
+        assert "runs on g0-4; upgrade" in str(newer_answer)
         assert [len(call.request.queries) for call in exchange.endpoint.calls] == [1]
     else:
         assert newer_answer.missing == []

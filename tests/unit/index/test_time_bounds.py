@@ -5,7 +5,6 @@ import json
 import random
 from fractions import Fraction
 
-import msgspec
 import numpy as np
 import pytest
 
@@ -50,12 +49,22 @@ OTHER_SPELLINGS = {
     "2024-03-02T10:30:04.Z": "2024-03-02T10:30:04Z",
     "2024-03-02 10:30:00+02": "2024-03-02T08:30:00Z",
     "2024-03-02 10:30:00 -0130": "2024-03-02T12:00:00Z",
+    "2024-03-02T01:00:00,5+05:00": "2024-03-01T20:00:00.5Z",
+    "2024-03-02T01:00:00,2024-03-03T01:00:00": "2024-03-02T01:00:00Z",
+    "2024-03-02 24h mean": "2024-03-02T00:00:00Z",
+    "2024-03-02 10-20 cm": "2024-03-02T10:00:00Z",
+    "2024-03-02 10-03": "2024-03-02T13:00:00Z",
+    "2024-03-02 1200 stations": "2024-03-02T00:00:00Z",
+    "2024-03-02T24:00:00Z": "2024-03-03T00:00:00Z",
+    "2024-03-02T020304+05:00": "2024-03-01T21:03:04Z",
+    "2024-03-02T0203-0100": "2024-03-02T03:03:00Z",
     "1901-01-01T00:00:00+00:09:21": "1900-12-31T23:50:39Z",
 }
 INVALID_TIMES = [
     *(f"{date}T00:00:00Z" for date in ("2023-02-29", "1900-02-29", "2024-04-31", "2024-13-01")),
     *(f"{date}T00:00:00Z" for date in ("2024-00-10", "2024-01-00", "2024-3-1", "12024-03-01")),
-    *(f"2024-03-01T{time}" for time in ("24:00:00Z", "12:60:00Z", "23:59:61Z", "12:00:60Z")),
+    *(f"2024-03-01T{time}" for time in ("24:00:01Z", "24:00:00.1Z", "12:30.5+05", "123Z")),
+    *(f"2024-03-01T{time}" for time in ("12:60:00Z", "23:59:61Z", "12:00:60Z")),
     *(f"2024-03-01T23:59:{time}" for time in ("60+01:00", "00+24:00", "00+01:60")),
     *("unknown", "", "12:00:00Z", " 2024-03-01T00:00:00Z", "2024/03/01", "2024 report"),
     "\N{FULLWIDTH DIGIT TWO}024-03-01T00:00:00Z",
@@ -156,7 +165,7 @@ def test_damaged_times_lists_and_other_operators_agree_with_the_oracle():
     def draw_value():
         text = rng.choice([*TIMES, *OTHER_SPELLINGS])
         index = rng.randrange(len(text))
-        replacement = rng.choice([text[index], "", *"0169:-+. TZx\n\x14é"])
+        replacement = rng.choice([text[index], "", *"0169:-+., TZx\n\x14é"])
         return text[:index] + replacement + rng.choice([text[index + 1 :], text[index:], ""])
 
     values = [rng.choice([draw_value(), [draw_value(), rng.choice(VALUES)]]) for _ in range(1000)]
@@ -201,11 +210,3 @@ def test_time_bound_must_be_iso_8601():
     for bound in ({}, {"date": "2024"}, {"utc": TIMES[0], "time": "2024"}):
         with pytest.raises(InvalidRequestError, match="one of the keys utc, time and text"):
             build_query({"gt": bound})
-
-
-def test_protocol_version_5_refuses_only_a_clause_with_a_time_bound():
-    decoder = msgspec.msgpack.Decoder(tuple[tuple[bytes, bytes], tuple[bytes, ...], bool])
-    negated, timed = build_query({"not_in": [1], "gt": {"time": "2024"}}).filter
-    assert decoder.decode(msgspec.msgpack.encode(negated))[2] is True
-    with pytest.raises(msgspec.ValidationError):
-        decoder.decode(msgspec.msgpack.encode(timed))

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from topicring.curve.interval import Interval
 from topicring.index.view import FilteredHits, TableView
 from topicring.model.errors import OverloadedError
+from topicring.model.filters import Version7TextTest, list_text_tests
 from topicring.model.query import Query
 from topicring.protocol.commands import Write
 from topicring.protocol.replica_messages import (
@@ -88,6 +89,7 @@ class FilteredSearchService:
         self, replica: Replica, request: SelectRequest
     ) -> SelectReply | Redirect | Awaitable[SelectReply | Redirect]:
         """The reply has b"" for a query that must wait for a pending write."""
+        _check_text_rules(request)
         deadline = self._runtime.get_time() + TIMEOUT_SHARE * request.timeout
         result = read_fresh(replica, request, self._attempt_search)
         if isinstance(result, (SelectReply, Redirect)):
@@ -235,6 +237,17 @@ class FilteredSearchService:
         """Plain queries come first. A thread competes with them too, if the host lacks cores."""
         while self._overload.is_lagging():
             await asyncio.sleep(LAG_POLL_INTERVAL)
+
+
+def _check_text_rules(request: SelectRequest) -> None:
+    """Refuse what a coordinator of release 0.6.0 has compiled by its own rules.
+
+    It would take any error but an overload for an outage of the range, in its other reads too.
+    """
+    for clauses in request.filters.values():
+        for test in list_text_tests(clauses):
+            if test.depends_on_version and not isinstance(test, Version7TextTest):
+                raise OverloadedError("words and time bounds need an entry peer newer than 0.6.0")
 
 
 def _restore_query(request: SelectRequest, index: int) -> Query:

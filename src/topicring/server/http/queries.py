@@ -1,6 +1,7 @@
 """Queries: one at a time or in a batch, with or without options."""
 
 import asyncio
+import copy
 import functools
 import math
 from collections.abc import Awaitable, Callable, Mapping
@@ -142,10 +143,10 @@ def _estimate_batch(byte_count: int, body: Body, _: Mapping[str, str]) -> Demand
 
 
 class _FilterCompiler:
-    """Gives the equal filters of one request the same object."""
+    """Gives the equal filters of one request the same object, or the same error."""
 
     def __init__(self) -> None:
-        self._filters: dict[bytes, Filter] = {}
+        self._filters: dict[bytes, Filter | TopicringError] = {}
         self._byte_count = 0
 
     def compile_filter(self, conditions: api.Conditions | None) -> Filter:
@@ -153,14 +154,20 @@ class _FilterCompiler:
             return ()
         text = encode_json(conditions)
         if text not in self._filters:
-            if self._filters and self._byte_count + len(text) > MAX_BATCH_FILTER_BYTES:
+            if self._byte_count and self._byte_count + len(text) > MAX_BATCH_FILTER_BYTES:
                 raise TooLargeError(
                     f"the different filters of a batch must total at most {MAX_BATCH_FILTER_BYTES} "
                     "bytes; send this query in another batch"
                 )
-            self._filters[text] = compile_filter(conditions)
-            self._byte_count += len(text)
-        return self._filters[text]
+            # A refused filter costs as much as a valid one, unless its size refuses it.
+            self._byte_count += len(text) if len(text) <= MAX_FILTER_BYTES else 0
+            try:
+                self._filters[text] = compile_filter(conditions)
+            except (InvalidRequestError, TooLargeError) as error:
+                self._filters[text] = copy.copy(error)  # Without the traceback's reference cycle.
+        if isinstance(result := self._filters[text], TopicringError):
+            raise copy.copy(result)
+        return result
 
 
 def _build_query(request: api.QueryRequest, vector: bytes, clauses: Filter) -> ClientQuery:
