@@ -92,6 +92,8 @@ def _read_file(model: str, revision: str | None, name: str) -> bytes:
 def _report_download_failure(subject: str) -> Iterator[None]:
     try:
         yield
+    except (TypeError, AttributeError):  # An incompatible library, and no failed download.
+        raise
     except Exception as error:  # The library passes on those of its HTTP client and the disk.
         reason = " ".join(str(error).split())[:300] or type(error).__name__
         raise EncoderError(
