@@ -3,7 +3,7 @@ from unittest import mock
 
 from tests.support.simulation.script import define_script_test
 from topicring.protocol import steps
-from topicring.replica.writes import commit
+from topicring.replica.state import captured_writes
 
 
 @define_script_test(5, 5)
@@ -19,7 +19,7 @@ async def test_only_batches_wait_for_a_copy_that_is_behind(controller):
 
     await controller.begin_handoff("shift", source_id, target_id)
     await controller.wait_for_step(steps.Stage, "appended")
-    with mock.patch.object(commit, "MAX_UNCOPIED_ROWS", 2):
+    with mock.patch.object(captured_writes, "MAX_UNCOPIED_ROWS", 2):
         with controller.partition_nodes(source, target):
             await send_batch(["a", "b"])
             second_batch = send_batch(["c", "d"])

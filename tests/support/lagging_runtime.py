@@ -2,6 +2,7 @@
 
 import asyncio
 
+from topicring.runtime.memory_budget import MemoryBudget
 from topicring.runtime.overload import (
     REQUESTS_PER_SAMPLE,
     SAMPLE_INTERVAL,
@@ -12,6 +13,7 @@ from topicring.runtime.overload import (
 class LaggingRuntime:
     def __init__(self):
         self.offset = self.busy_share = 0.0
+        self.memory_budget = MemoryBudget(lambda: 1 << 50, self.get_time)
         self.monitor = OverloadMonitor(self)
 
     def get_time(self):

@@ -14,6 +14,7 @@ from collections.abc import Callable
 from topicring.coordinator.fair_queue import FairQueue, Flow, Ticket
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.runtime.environment import Runtime
+from topicring.runtime.memory_budget import Reservation
 from topicring.runtime.overload import LEVEL_COUNT, OverloadMonitor
 
 
@@ -32,7 +33,7 @@ COST_PER_RESULT_ROW = 4
 BODY_BYTES_PER_COST = 100
 MAX_SMALL_READ_COST = BASE_COST + 100 * COST_PER_RESULT_ROW
 
-# Queued or running, for each class. It bounds memory too, as cost grows with rows and bytes.
+# Queued or running, for each class.
 MAX_COST = 800_000
 # A burst may queue up to MAX_COST. A queue that has not emptied for this long is an overload, in
 # which a long queue would only make every answer late.
@@ -137,7 +138,8 @@ class Admission:
             self._check_backlog(self._large_read_start_times, flow, now)
         if self.monitor.shed_level and self._may_shed_request(request_class, now):
             self._check_shed_level(flow, now)
-        ticket = queue.add_request(flow, cost, now)
+        memory = Reservation(self._runtime.memory_budget, (client, request_class))
+        ticket = queue.add_request(flow, cost, now, memory)
         if request_class is _SMALL_READ:
             self._small_read_start_times[ticket] = self._small_read_time = now
         elif is_read:

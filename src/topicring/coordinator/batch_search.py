@@ -17,10 +17,11 @@ from topicring.coordinator.filtered_search import (
     SlotClaim,
     build_select_request,
 )
+from topicring.coordinator.reply_sizes import count_reply_bytes
 from topicring.coordinator.search import QueryAnswer, find_busy_intervals
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
-from topicring.model.errors import TooLargeError, TopicringError
+from topicring.model.errors import TopicringError
 from topicring.model.filters import Filter
 from topicring.model.query import ClientQuery, Query
 from topicring.model.ring import RangeRecord
@@ -30,10 +31,9 @@ from topicring.protocol.replica_messages import (
     SelectReply,
     SelectRequest,
 )
+from topicring.runtime.memory_budget import BUDGET_ERRORS, Reservation
 from topicring.runtime.tasks import Signal, TaskSet
 
-# Bounds the memory of a batch whose descriptors are very large.
-MAX_RECEIVED_BYTES = 128 << 20
 # Estimates in microseconds, by which the work is divided into slices.
 SLICE_COST = 1000
 _PLANNING_COST = 20
@@ -89,7 +89,12 @@ class _RoundPlan:
     method = SELECT_OR_SKIP
 
     def __init__(
-        self, context: CoordinatorContext, client_id: int, finished: list[_Target], changed: Signal
+        self,
+        context: CoordinatorContext,
+        client_id: int,
+        finished: list[_Target],
+        changed: Signal,
+        memory: Reservation | None,
     ) -> None:
         self.targets: dict[Interval, _Target] = {}
         self.attempts: list[Attempt] = []
@@ -98,6 +103,7 @@ class _RoundPlan:
         self._partition = context.get_partition()
         self._finished = finished
         self._changed = changed
+        self._memory = memory
 
     def add_search(self, search: _Search, batch: Sequence[Interval]) -> None:
         query = search.plan.query
@@ -147,6 +153,8 @@ class _RoundPlan:
             raise ValueError(f"the reply answers {len(reply.hits)} of {query_count} queries")
         if reply.records:
             self._context.gossip.merge_records(reply.records)
+        if self._memory is not None:
+            self._memory.add_bytes(count_reply_bytes(reply))  # Until it is merged.
         self.finish_target(interval, reply)
 
 
@@ -157,8 +165,10 @@ class BatchSearch:
         queries: Sequence[ClientQuery],
         timeout: float,
         flow: Flow,
+        memory: Reservation | None = None,
     ) -> None:
         self._context = context
+        self._memory = memory
         self._changed = Signal()
         self._claim = claim = SlotClaim(context, flow, timeout)
         claim.resume_search = self._changed.notify
@@ -174,17 +184,22 @@ class BatchSearch:
             )
             for query in queries
         ]
+        for search in self._searches:
+            search.plan.memory = memory
         self._unfinished = self._searches
         self._fanouts: list[Fanout[SelectRequest, SelectReply]] = []
         self._replied: list[Interval] = []
         self._tasks = TaskSet(is_critical=False)
         self._finished_targets: list[_Target] = []
-        self._received_bytes = self._slice_cost = 0
+        self._slice_cost = 0
+        self._memory_error: TopicringError | None = None  # It ends the whole batch.
 
     async def run(self) -> list[QueryAnswer | TopicringError]:
         try:
             while True:
                 await self._merge_replies()
+                if self._memory is not None:
+                    self._reserve_projected_bytes(self._memory)
                 round_plan = await self._plan_round()
                 remaining = self._deadline - self._context.runtime.get_time()
                 if not self._unfinished or remaining <= 0:
@@ -195,12 +210,17 @@ class BatchSearch:
             busy = find_busy_intervals(self._fanouts, self._replied, self._claim.half_time)
             return [await self._build_answer(search, busy) for search in self._searches]
         finally:
+            for search in self._searches:  # Late calls and tracebacks may refer to the plans.
+                search.plan.hits = []
+            self._finished_targets.clear()
             self._claim.release_slot()
             await self._tasks.close()
 
     async def _plan_round(self) -> _RoundPlan:
         finished, unfinished = self._finished_targets, []
-        round_plan = _RoundPlan(self._context, self._claim.client_id, finished, self._changed)
+        round_plan = _RoundPlan(
+            self._context, self._claim.client_id, finished, self._changed, self._memory
+        )
         for search in self._unfinished:
             try:
                 batch = search.select_batch()
@@ -226,7 +246,7 @@ class BatchSearch:
             claim.release_slot()
 
         def can_continue() -> bool:
-            if is_withheld and claim.try_acquire_slot():
+            if self._memory_error or (is_withheld and claim.try_acquire_slot()):
                 return True
             open_count = sum(len(plan.targets) for plan in self._round_plans)
             if not is_withheld and claim.has_only_stragglers(len(self._requested), open_count):
@@ -239,7 +259,7 @@ class BatchSearch:
             timeout = min(self._stall_delay, remaining) if is_withheld else remaining
             await self._changed.wait_for(can_continue, timeout)
             return
-        fanout = Fanout(context, round_plan, context.batch_hedge_delay, remaining)
+        fanout = Fanout(context, round_plan, context.batch_hedge_delay, remaining, self._memory)
         fanout.attempts, fanout.on_refusal = round_plan.attempts, round_plan.finish_target
         self._fanouts.append(fanout)
         self._tasks.spawn(self._run_round(round_plan, fanout))
@@ -250,11 +270,16 @@ class BatchSearch:
     ) -> None:
         try:
             await fanout.run()
+        except BUDGET_ERRORS as error:
+            self._memory_error = error
+            self._changed.notify_satisfied()
         except TopicringError as error:
             for interval in list(round_plan.targets):
                 round_plan.finish_target(interval, error)
 
     async def _merge_replies(self) -> None:
+        if self._memory_error:
+            raise self._memory_error
         while self._finished_targets:
             target = self._finished_targets.pop(0)
             reply = target.result
@@ -269,18 +294,24 @@ class BatchSearch:
                         search.skipped.append(reply.interval)
                         continue
                     search.plan.answers.append(reply.interval)
-                    if hits := HITS_DECODER.decode(reply.hits[index]):
-                        self._count_bytes(len(reply.hits[index]))
+                    if hits := HITS_DECODER.decode(self._take_encoded_hits(reply, index)):
                         search.plan.merge_hits(hits)
                     await self._charge_cost(_INTERVAL_COST + len(hits) // 2)
 
-    def _count_bytes(self, byte_count: int) -> None:
-        self._received_bytes += byte_count
-        if self._received_bytes > MAX_RECEIVED_BYTES and len(self._searches) > 1:
-            raise TooLargeError(
-                f"the hits of {len(self._searches)} queries exceed {MAX_RECEIVED_BYTES} bytes; "
-                "send fewer queries in one batch"
-            )
+    def _take_encoded_hits(self, reply: SelectReply, index: int) -> bytes:
+        """The plan counts them from now on."""
+        encoded_hits, reply.hits[index] = reply.hits[index], b""
+        if self._memory is not None:
+            self._memory.add_bytes(-len(encoded_hits))
+        return encoded_hits
+
+    def _reserve_projected_bytes(self, memory: Reservation) -> None:
+        """Refuse a batch after its first reply, and not after most of its work."""
+        plans = [search.plan for search in self._searches if search.plan.answers]
+        unanswered_count = sum(not search.plan.answers for search in self._unfinished)
+        if plans:
+            byte_count = sum(plan.hit_bytes for plan in plans) * unanswered_count // len(plans)
+            memory.expect_bytes(memory.byte_count + byte_count)
 
     async def _build_answer(
         self, search: _Search, busy: IntervalSet

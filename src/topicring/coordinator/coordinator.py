@@ -21,7 +21,7 @@ from topicring.coordinator.leases import ReadClock
 from topicring.coordinator.publishers import count_descriptors
 from topicring.coordinator.quotas import QuotaEnforcer
 from topicring.coordinator.scan import run_scan
-from topicring.coordinator.search import AnswerCallback, QueryAnswer, create_plan
+from topicring.coordinator.search import AnswerCallback, QueryAnswer, SearchPlan, create_plan
 from topicring.coordinator.source_deletion import SourceSelector, delete_source
 from topicring.coordinator.writes import (
     AbandonmentCheck,
@@ -86,14 +86,18 @@ class Coordinator:
         self, query: ClientQuery, timeout: float, ticket: Ticket | None, callback: AnswerCallback
     ) -> RunningRead:
         """Like `query`, without a task or a future. See `Fanout.start` for `callback`."""
-        context = self._context
+        context, memory = self._context, None if ticket is None else ticket.memory
+        plan: SearchPlan
         if query.filter or query.is_distinct or query.after or query.facets:
             claim = SlotClaim(context, ticket.flow if ticket else Flow(), timeout)
-            return FilteredSearchPlan(context, query, claim).start(timeout, callback)
-        if context.overload.lag_level and (delegate := choose_delegate(context, query, timeout)):
+            plan = FilteredSearchPlan(context, query, claim)
+        elif context.overload.lag_level and (delegate := choose_delegate(context, query, timeout)):
             self.delegated_count += 1
-            return DelegatedQuery(context, query, delegate, timeout).start(callback)
-        return create_plan(context, query).start(timeout, callback)
+            return DelegatedQuery(context, query, delegate, timeout, memory).start(callback)
+        else:
+            plan = create_plan(context, query)
+        plan.memory = memory
+        return plan.start(timeout, callback)
 
     async def query(
         self, query: ClientQuery, timeout: float, ticket: Ticket | None = None
@@ -105,8 +109,8 @@ class Coordinator:
         self, queries: Sequence[ClientQuery], timeout: float, ticket: Ticket | None = None
     ) -> list[QueryAnswer | TopicringError]:
         """Return the result of each query, in order."""
-        flow = ticket.flow if ticket else Flow()
-        return await BatchSearch(self._context, queries, timeout, flow).run()
+        flow, memory = (ticket.flow, ticket.memory) if ticket else (Flow(), None)
+        return await BatchSearch(self._context, queries, timeout, flow, memory).run()
 
     async def register(
         self,

@@ -21,6 +21,7 @@ from topicring.model.query import ClientQuery
 from topicring.model.ring import PeerInfo
 from topicring.protocol.method import Method, Sender
 from topicring.protocol.replica_messages import RawHit
+from topicring.runtime.memory_budget import Reservation
 from topicring.transport.calls import resolve_future
 
 # With fewer calls, a query costs its coordinator little more than a delegated one.
@@ -97,13 +98,19 @@ class DelegatedQuery:
     """The entry peer's side. A delegate that fails or is late never makes the answer worse."""
 
     def __init__(
-        self, context: CoordinatorContext, query: ClientQuery, delegate: PeerInfo, timeout: float
+        self,
+        context: CoordinatorContext,
+        query: ClientQuery,
+        delegate: PeerInfo,
+        timeout: float,
+        memory: Reservation | None = None,
     ) -> None:
         now = context.get_time()
         self._call = WriteCall(KEY_SPACE, 1, delegate, now)
         self.attempts: list[TracedCall] = [self._call]
         self._context = context
         self._query = query
+        self._memory = memory
         self._deadline = now + timeout
         self._callback: AnswerCallback | None = None  # Set while the query runs.
         self._fallback: Fanout[Any, Any] | None = None
@@ -158,6 +165,7 @@ class DelegatedQuery:
         except Exception as error:
             self._finish_query(error)
             return
+        plan.memory = self._memory
         fallback = plan.start(timeout, self._finish_query)
         self._fallback = None if self._callback is None else fallback
 
@@ -199,6 +207,7 @@ def serve_delegated_query(
         fanout.close()
         admission.release_request(ticket)
 
+    plan.memory = ticket.memory
     fanout = plan.start(request.timeout, set_reply)
     future.add_done_callback(release_query)
     return future

@@ -16,6 +16,7 @@ import xxhash
 
 from topicring.model.errors import OverloadedError
 from topicring.runtime.environment import Runtime
+from topicring.runtime.memory_budget import Reservation
 
 WINDOW_COST = 8_000
 # A request that waits for other peers needs no CPU, so it leaves the window after this multiple of
@@ -88,6 +89,7 @@ class Ticket(msgspec.Struct, eq=False):
     flow: Flow
     cost: int
     arrival_time: float
+    memory: Reservation  # Released with the ticket.
     is_queued: bool = False
     waiter: asyncio.Future[None] | None = None
 
@@ -121,8 +123,8 @@ class FairQueue:
         self._sequence = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
 
-    def add_request(self, flow: Flow, cost: int, now: float) -> Ticket:
-        ticket = Ticket(self, flow, cost, now)
+    def add_request(self, flow: Flow, cost: int, now: float, memory: Reservation) -> Ticket:
+        ticket = Ticket(self, flow, cost, now, memory)
         self.cost += cost
         flow.cost += cost
         if not self.queued_cost and self._window_cost < WINDOW_COST:
@@ -158,6 +160,7 @@ class FairQueue:
                 waiter.set_exception(OverloadedError(reason))
 
     def release_ticket(self, ticket: Ticket) -> None:
+        ticket.memory.release()
         self.cost -= ticket.cost
         ticket.flow.cost -= ticket.cost
         if ticket.is_queued:

@@ -16,6 +16,7 @@ import msgspec
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.failover import Failover, Subrequest
 from topicring.coordinator.leases import LeaseVerifier
+from topicring.coordinator.reply_sizes import count_reply_bytes
 from topicring.coordinator.trace import TracedCall, trace_calls
 from topicring.curve.interval import Interval
 from topicring.model.clocks import LeaseMode
@@ -36,6 +37,7 @@ from topicring.protocol.replica_messages import (
     SelectRequest,
 )
 from topicring.routing.hedging import MIN_BUSY_HEDGE_DELAY, HedgeDelay
+from topicring.runtime.memory_budget import BUDGET_ERRORS, Reservation
 from topicring.transport.calls import PendingCall, resolve_future
 from topicring.transport.dispatch import encode_body
 from topicring.transport.link import Link
@@ -72,7 +74,10 @@ class ReadPlan(Protocol[Request, Reply]):
     def build_request(self, interval: Interval, record: RangeRecord, timeout: float) -> Request: ...
 
     def accept_reply(self, interval: Interval, reply: Reply) -> None:
-        """Apply the reply to a request for `interval`, or raise ValueError and change nothing."""
+        """Apply the reply to a request for `interval`, or raise ValueError and change nothing.
+
+        An error of the memory budget ends the read.
+        """
 
 
 class RunningRead(Protocol):
@@ -95,6 +100,7 @@ class Attempt(msgspec.Struct, gc=False):
     send_time: float
     duration: float | None = None  # None until its result arrives.
     failure: str | None = None
+    withheld_bytes: int = 0  # Of its reply, while that waits for the check of its lease.
 
 
 class Fanout(Generic[Request, Reply]):
@@ -107,6 +113,7 @@ class Fanout(Generic[Request, Reply]):
         "_has_reply",
         "_hedge_delay",
         "_is_quorum_read",
+        "_memory",
         "_plan",
         "_stall_delay",
         "_start_time",
@@ -127,6 +134,7 @@ class Fanout(Generic[Request, Reply]):
         plan: ReadPlan[Request, Reply],
         hedge_delay: HedgeDelay,
         timeout: float,
+        memory: Reservation | None = None,
     ) -> None:
         # An overloaded range ends the read, unless this removes it from the plan.
         self.on_refusal: Callable[[Interval, OverloadedError], None] | None = None
@@ -136,6 +144,7 @@ class Fanout(Generic[Request, Reply]):
         self.round_count = 0  # The longest chain of sequential batches that has a result.
         self._context = context
         self._plan = plan
+        self._memory = memory
         self._hedge_delay = hedge_delay
         self._get_time = get_time = context.get_time
         self._start_time = get_time()
@@ -394,9 +403,22 @@ class Fanout(Generic[Request, Reply]):
         elif self._callback is not None:
             attempt.subrequest.retry_time = math.inf  # The verifier hedges its own calls.
             self._ensure_verifier().submit_reply(attempt.peer, result.lease, (attempt, result))
+            if self._verifier is not None and self._verifier.has_withheld_replies():
+                self._reserve_withheld_reply(attempt, result)
+
+    def _reserve_withheld_reply(self, attempt: Attempt, reply: Reply) -> None:
+        if self._memory is not None:
+            try:
+                self._memory.add_bytes(byte_count := count_reply_bytes(reply))
+            except BUDGET_ERRORS as error:
+                self._finish_read(error)
+            else:
+                attempt.withheld_bytes = byte_count
 
     def _handle_validity(self, leased: tuple[Attempt, Reply], is_valid: bool) -> None:
         attempt, reply = leased
+        if attempt.withheld_bytes and self._memory is not None:
+            self._memory.add_bytes(-attempt.withheld_bytes)
         if is_valid:
             self._use_reply(attempt, reply, self._get_time())
         else:
@@ -410,6 +432,8 @@ class Fanout(Generic[Request, Reply]):
         try:
             try:
                 self._plan.accept_reply(interval, reply)
+            except BUDGET_ERRORS:
+                raise  # No other member's reply would fit either.
             except (TopicringError, ValueError) as error:
                 attempt.failure = TopicringError.code
                 self._handle_failure(attempt, error, now)

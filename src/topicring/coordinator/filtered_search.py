@@ -90,7 +90,7 @@ class FilteredSearchPlan(SearchPlan):
         context, self._callback = self._context, callback
         is_long = bool(self.query.facets)
         delay = context.batch_hedge_delay if is_long else context.filtered_search_hedge_delay
-        self._fanout = fanout = Fanout(context, self, delay, timeout)
+        self._fanout = fanout = Fanout(context, self, delay, timeout, self.memory)
         self._claim.resume_search, fanout.on_close = fanout.resume_plan, self._release_claim
         return fanout.start(self._finish_search)
 

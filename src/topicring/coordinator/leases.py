@@ -155,6 +155,9 @@ class LeaseVerifier(Generic[Item]):
             self._withheld.append((claim.deadline, item))
             self._add_result(replica, claim.reading)
 
+    def has_withheld_replies(self) -> bool:
+        return bool(self._withheld)
+
     def close(self) -> None:
         self._is_closed = True
         self._withheld.clear()  # The callback may close the verifier.

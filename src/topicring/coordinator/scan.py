@@ -19,6 +19,7 @@ from topicring.protocol.replica_messages import (
     ScanReply,
     ScanRequest,
 )
+from topicring.runtime.memory_budget import Reservation
 
 MAX_PAGE_BYTES = 2 << 20  # The event loop copies a page several times.
 
@@ -33,8 +34,12 @@ async def run_scan(
     Add to `positions` the log position at which each match was read.
     """
     plan = ScanPlan(context, request)
-    fanout = Fanout(context, plan, context.scan_hedge_delay, request.timeout)
-    if missing := await fanout.run():
+    fanout = Fanout(context, plan, context.scan_hedge_delay, request.timeout, plan.memory)
+    try:
+        missing = await fanout.run()
+    finally:
+        plan.memory.release()  # The caller counts the page for as long as it holds it.
+    if missing:
         raise UnavailableError(f"range {missing[0]} is unreachable: {fanout.last_failure}")
     for batch, position in zip(plan.batches, plan.positions, strict=True):
         if positions is not None and position is not None:
@@ -56,6 +61,7 @@ class ScanPlan:
         self.batches: list[DescriptorBatch] = []
         self.positions: list[LogPosition | None] = []
         self.cursor = request.interval.start
+        self.memory = Reservation(context.runtime.memory_budget, "scans")
         self._context = context
         self._request = request
         self._row_count = 0
@@ -90,6 +96,7 @@ class ScanPlan:
         if not interval.covers(answered):
             raise ValueError(f"the reply for {answered} exceeds the requested {interval}")
         rows = DescriptorBatch.decode(reply.rows, self.dimensions)
+        self.memory.add_bytes(rows.byte_count)
         self.batches.append(rows)
         self.positions.append(reply.position)
         self.cursor = reply.end

@@ -13,6 +13,7 @@ import msgspec
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import Coverage
 from topicring.coordinator.fanout import Attempt, Fanout, Outcome
+from topicring.coordinator.reply_sizes import count_hit_bytes
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError
@@ -27,6 +28,7 @@ from topicring.protocol.replica_messages import (
     SearchRequest,
     SelectReply,
 )
+from topicring.runtime.memory_budget import Reservation
 
 MAX_BATCH_SIZE = 1024
 # On a local network, the nearest third of this many ranges or more is asked first. That saves 6% of
@@ -76,6 +78,8 @@ class SearchPlan(Coverage):
     # Until there are k hits, each round asks this many times as many ranges as the last.
     widening_factor = 4
     was_withheld = False  # A round has waited for a slot: see `filtered_search.py`.
+    memory: Reservation | None = None  # Of the request. It counts `hits`.
+    hit_bytes = 0
     # Set while the plan runs alone.
     _fanout: Fanout[Any, Any]
     _callback: AnswerCallback
@@ -99,7 +103,7 @@ class SearchPlan(Coverage):
         delay = context.search_hedge_delay if is_small else context.large_search_hedge_delay
         if not delay.durations and context.landmarks.round_trip:
             delay.record_call(context.landmarks.round_trip)  # Or every first call is hedged.
-        self._fanout = fanout = Fanout(context, self, delay, timeout)
+        self._fanout = fanout = Fanout(context, self, delay, timeout, self.memory)
         return fanout.start(self._finish_search)
 
     def find_needed(self) -> list[Interval]:
@@ -151,6 +155,10 @@ class SearchPlan(Coverage):
         if len(hits) >= k:
             del hits[k:]
             self.radius = hits[-1][0]
+        if (memory := self.memory) is not None:
+            byte_count = count_hit_bytes(hits)
+            memory.add_bytes(byte_count - self.hit_bytes)
+            self.hit_bytes = byte_count
 
     def find_error(self, busy: IntervalSet, last_failure: str) -> TopicringError | None:
         """Return why an unfinished search has no answer, or None if it has a partial one."""
@@ -178,6 +186,7 @@ class SearchPlan(Coverage):
         fanout, callback = self._fanout, self._callback
         del self._fanout, self._callback  # Breaks the reference cycles.
         if not isinstance(outcome, list):
+            self.hits = []  # The calls that are still pending refer to this plan.
             callback(outcome)
             return
         if outcome:
@@ -273,6 +282,9 @@ class SpeculativeSearchPlan(SearchPlan):
             answered = self._read_scope(interval, reply)
             self._speculative_intervals.remove(interval)
             withheld[answered] = reply.hits
+            if self.memory is not None:  # The next `merge_hits` returns these bytes.
+                self.memory.add_bytes(byte_count := count_hit_bytes(reply.hits))
+                self.hit_bytes += byte_count
         else:
             super().accept_reply(interval, reply)
         if withheld and self._is_speculative_radius_sufficient():

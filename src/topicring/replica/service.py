@@ -31,6 +31,7 @@ from topicring.protocol.replica_messages import (
     MarkerReply,
     MarkerRequest,
     Redirect,
+    Registration,
     ScanReply,
     ScanRequest,
     SearchReply,
@@ -68,6 +69,7 @@ from topicring.replica.writes.commit import (
 )
 from topicring.replica.writes.late_writes import find_marked_keys
 from topicring.replica.writes.relay import relay_write
+from topicring.runtime.memory_budget import Reservation
 from topicring.transport.frames import PROTOCOL_VERSION
 
 
@@ -280,12 +282,19 @@ class ReplicaService:
                 f"{peer.version}: upgrade topicring"
             )
 
-    def _handle_write(self, request: WriteRequest, sender: Sender) -> Awaitable[WriteResult]:
+    async def _handle_write(self, request: WriteRequest, sender: Sender) -> WriteResult:
         self._check_writer_version(sender)
-        replica = self.replica
-        if request.may_relay and replica and not replica.log.is_leader and replica.log.leader:
-            return relay_write(self._context.endpoint, replica, replica.log.leader, request)
-        return self._commit_or_redirect(request)
+        replica, write = self.replica, request.write
+        memory = Reservation(self._context.runtime.memory_budget, "writes")
+        # The message, and its decoded rows. The log counts them from their append on.
+        memory.expect_bytes(2 * len(write.rows if isinstance(write, Registration) else write.keys))
+        try:
+            if request.may_relay and replica and not replica.log.is_leader and replica.log.leader:
+                endpoint = self._context.endpoint
+                return await relay_write(endpoint, replica, replica.log.leader, request)
+            return await self._commit_or_redirect(request)
+        finally:
+            memory.release()
 
     async def _commit_or_redirect(self, request: WriteRequest) -> WriteResult:
         write = validate_write(request.write, self._context.manifest.dimensions)

@@ -10,11 +10,13 @@ import logging
 import math
 from collections.abc import Callable
 
+from topicring.model.capacity import decode_capacity
 from topicring.model.errors import InsufficientStorageError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId
 from topicring.protocol.commands import DecodedCommand, Write
 from topicring.protocol.method import Method
 from topicring.protocol.replica_messages import MAX_WRITE_BYTES
+from topicring.protocol.state_size import StateSize
 from topicring.raft.driver.log import ReplicatedLog
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.replica.context import ReplicaContext
@@ -33,6 +35,8 @@ REPORT_SPARE_BYTES: Method[tuple[GroupId, MemberId, int], None] = Method(
     116, tuple[GroupId, MemberId, int], None
 )
 IDLE_CHECK_PERIOD = 15.0
+# A peer that stays at its memory limit for this long, though it sheds requests, gives up its copy.
+MAX_SHORTAGE_DURATION = 30.0
 _REPORT_PERIOD = 1.0
 _REPORT_LIFETIME = 3.0
 _CHECKS_PER_MARGIN = 32
@@ -60,20 +64,23 @@ class SpaceMonitor:
         self._report_expiries: dict[MemberId, float] = {}
         self._spare_reports: dict[MemberId, tuple[int, float]] = {}  # Bytes, and expiry.
         self._spare_memory_bytes = math.inf
+        self._shortage_start = math.inf  # Since when no memory has been free.
         self._bytes_until_check = -1
         self._check_due = Signal()
 
     async def run(self) -> None:
         """The checks also tell an idle member that its files have disappeared."""
-        while True:
-            try:
+        try:
+            while True:
                 await self._check_space()
-            except DiskFailedError as error:
-                self._on_failure(error)
-                return
-            is_low = self.warning.message or self.memory_warning.message
-            period = _REPORT_PERIOD if is_low else IDLE_CHECK_PERIOD
-            await self._check_due.wait_for(lambda: self._bytes_until_check < 0, period)
+                is_low = self.warning.message or self.memory_warning.message
+                period = _REPORT_PERIOD if is_low else IDLE_CHECK_PERIOD
+                await self._check_due.wait_for(lambda: self._bytes_until_check < 0, period)
+        except DiskFailedError as error:
+            self._on_failure(error)
+        finally:
+            budget = self._context.runtime.memory_budget
+            budget.range_reserve_bytes = budget.log_bytes = 0
 
     def record_command(self, command: DecodedCommand) -> None:
         if type(command) is not Write:
@@ -171,7 +178,7 @@ class SpaceMonitor:
         # Includes the records' growth until the next check.
         record_cost = self._estimate_record_cost() + 4 * self._bytes_until_check
         if has_grown or self._spare_memory_bytes <= record_cost:  # An idle peer saves this.
-            self._check_memory(size.reserve_memory_bytes + MEMORY_MARGIN_BYTES)
+            self._check_memory(size)
         if 0 < (spare_bytes := min(spare_disk_bytes, self._spare_memory_bytes)) < record_cost:
             self._report_spare_bytes(int(spare_bytes))
         if self.warning.message or self.memory_warning.message:
@@ -181,13 +188,24 @@ class SpaceMonitor:
         else:
             self.is_over_limit = False
 
-    def _check_memory(self, reserve_bytes: int) -> None:
-        free_bytes = self._context.runtime.measure_available_memory()
+    def _check_memory(self, size: StateSize) -> None:
+        """What requests and the log hold counts as free, because the budget takes it back."""
+        runtime, reserve_bytes = self._context.runtime, size.reserve_memory_bytes
+        runtime.memory_budget.range_reserve_bytes = reserve_bytes
+        free_bytes, now = runtime.memory_budget.measure_free_bytes(), runtime.get_time()
+        reserve_bytes += MEMORY_MARGIN_BYTES
         self._spare_memory_bytes = free_bytes - reserve_bytes
+        is_exhausted = free_bytes <= reserve_bytes and not runtime.measure_available_memory()
+        self._shortage_start = min(self._shortage_start, now) if is_exhausted else math.inf
         if free_bytes > reserve_bytes:
             self.memory_warning.clear()
             return
-        self.is_over_limit |= not free_bytes
+        if is_exhausted:
+            capacity_bytes = decode_capacity(self._context.endpoint.local.memory_level)
+            self.is_over_limit |= (
+                size.memory_bytes > capacity_bytes
+                or now >= self._shortage_start + MAX_SHORTAGE_DURATION
+            )
         self.memory_warning.set(
             f"{format_bytes(free_bytes)} of memory are free, less than the reserve of "
             f"{format_bytes(reserve_bytes)}; add memory, raise --max-memory or delete "

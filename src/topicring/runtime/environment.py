@@ -22,6 +22,7 @@ from topicring.runtime.host import (
     measure_spare_cpu_time,
 )
 from topicring.runtime.jobs import run_job
+from topicring.runtime.memory_budget import MemoryBudget
 
 T = TypeVar("T")
 
@@ -33,6 +34,7 @@ _DISK_READER_COUNT = 4
 
 class Runtime(Protocol):
     rng: random.Random
+    memory_budget: MemoryBudget
 
     def get_time(self) -> float:
         """Return monotonic seconds. Comparable only within this process."""
@@ -77,6 +79,7 @@ class SystemRuntime:
     def __init__(self, max_memory_bytes: int | None = None) -> None:
         self.max_memory_bytes = max_memory_bytes
         self.rng = random.Random()
+        self.memory_budget = MemoryBudget(self.measure_available_memory, self.get_time)
         self._workers = ThreadPoolExecutor(_WORKER_COUNT, thread_name_prefix="worker")
         self._low_priority_worker = ThreadPoolExecutor(1, "low_priority", _lower_thread_priority)
         self._disk_readers = ThreadPoolExecutor(_DISK_READER_COUNT, "disk_reader")

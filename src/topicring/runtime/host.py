@@ -10,7 +10,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import ParamSpec, TypeVar
+from typing import Any, ParamSpec, TypeVar
 
 import psutil
 
@@ -70,9 +70,7 @@ def measure_available_memory(max_resident_bytes: int | None = None) -> int:
         usage = psutil.Process().memory_info()
         if max_resident_bytes is not None:
             amounts.append(max_resident_bytes - usage.rss)
-        for name, used in ((resource.RLIMIT_AS, usage.vms), (resource.RLIMIT_DATA, usage.data)):
-            if (limit := resource.getrlimit(name)[0]) != resource.RLIM_INFINITY:
-                amounts.append(limit - used)
+        amounts += (limit - used for limit, used in _list_rlimits(usage))
         amounts += (limit - used for limit, used in _list_cgroup_limits(*_CGROUP_PATHS))
     except OSError as error:  # A limit that cannot be read on this host does not count.
         if error.errno in (errno.EMFILE, errno.ENFILE):
@@ -81,10 +79,13 @@ def measure_available_memory(max_resident_bytes: int | None = None) -> int:
 
 
 def measure_total_memory(max_resident_bytes: int | None = None) -> int:
-    """Return the lowest of the machine's memory, the cgroups' limits and `max_resident_bytes`."""
+    """Return the lowest of the machine's memory, the process's limits and `max_resident_bytes`."""
     amounts = [max_resident_bytes or sys.maxsize]
     with contextlib.suppress(OSError):  # A limit that cannot be read on this host does not count.
         amounts.append(psutil.virtual_memory().total)
+        usage = psutil.Process().memory_info()
+        # These limits also count the mappings that are not resident.
+        amounts += (max(limit - used, 0) + usage.rss for limit, used in _list_rlimits(usage))
         amounts += (limit for limit, _ in _list_cgroup_limits(*_CGROUP_PATHS))
     return min(amounts)
 
@@ -111,6 +112,13 @@ def _read_busy_time() -> float:
 def measure_cpu_wait_time() -> float:
     """Return the main thread's time on a run queue, which includes a cgroup's throttling."""
     return int(Path("/proc/self/schedstat").read_bytes().split()[1]) / 1e9
+
+
+def _list_rlimits(usage: Any) -> Iterator[tuple[int, int]]:
+    """Yield each resource limit on memory, and what it counts of psutil's `usage`."""
+    for name, used in ((resource.RLIMIT_AS, usage.vms), (resource.RLIMIT_DATA, usage.data)):
+        if (limit := resource.getrlimit(name)[0]) != resource.RLIM_INFINITY:
+            yield limit, used
 
 
 def _list_cgroup_limits(membership_path: Path, root: Path) -> Iterator[tuple[int, int]]:

@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable
 
 from topicring.index.memory import is_release_pending
+from topicring.runtime.memory_budget import MemoryBudget
 
 _RELEASE_POLL_INTERVAL = 0.01
 _MAX_RELEASE_POLLS = 200
@@ -58,7 +59,10 @@ async def release_garbage() -> None:
         await asyncio.sleep(_RELEASE_POLL_INTERVAL)
 
 
-async def release_free_memory(get_closed_replica_count: Callable[[], int]) -> None:
+async def release_free_memory(
+    budget: MemoryBudget, get_closed_replica_count: Callable[[], int]
+) -> None:
+    budget.trim_heap = _trim_heap
     closed_count = get_closed_replica_count()
     fault_counts = deque([0, 0], maxlen=2)  # Two periods, because a buffer is freed after its use.
     skipped_count = due_collection_count = 0
@@ -67,6 +71,8 @@ async def release_free_memory(get_closed_replica_count: Callable[[], int]) -> No
         previous_count, closed_count = closed_count, get_closed_replica_count()
         if closed_count != previous_count:
             due_collection_count = COLLECTIONS_PER_CLOSED_REPLICA
+        if budget.is_short:  # Before the replica takes garbage for a lasting shortage.
+            due_collection_count = max(due_collection_count, 1)
         if due_collection_count:
             due_collection_count -= 1
             gc.collect()

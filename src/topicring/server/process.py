@@ -183,7 +183,8 @@ class _PeerProcess:
             tasks = TaskSet()
             cleanup.push_async_callback(tasks.close)
             peer.membership.release_memory = release_garbage
-            tasks.spawn(release_free_memory(peer.get_closed_replica_count))
+            budget = peer.runtime.memory_budget
+            tasks.spawn(release_free_memory(budget, peer.get_closed_replica_count))
             tasks.spawn(log_stalls())
             for context in self._tls_contexts.values():
                 tasks.spawn(context.monitor_expiry())

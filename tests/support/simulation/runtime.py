@@ -2,6 +2,8 @@
 
 import asyncio
 
+from topicring.runtime.memory_budget import MemoryBudget
+
 
 class SimulatedRuntime:
     available_memory = 1 << 50
@@ -11,6 +13,7 @@ class SimulatedRuntime:
         self.boot_id = process.host.boot_id
         self.get_time = process.host.get_time
         self.get_wall_time = process.host.get_wall_time
+        self.memory_budget = MemoryBudget(lambda: self.measure_available_memory(), self.get_time)
         self._process = process
         self._mean_worker_delay = mean_worker_delay
         self._worker_rng = process.scheduler.create_rng(f"worker {process.name}")

@@ -9,6 +9,7 @@ from topicring.raft.core import tracker
 from topicring.raft.driver import checkpoints, download, driver
 from topicring.replica import sealer
 from topicring.replica.state import record_run
+from topicring.runtime.memory_budget import MemoryBudget
 
 MISS_RATE = 0.3
 
@@ -25,7 +26,7 @@ def use_small_files():
         mock.patch.multiple(checkpoints, MIN_CHECKPOINT_COST=48 << 10, _EARLY_COST_FACTOR=1),
         mock.patch.object(download, "_MIN_RESUMED_BYTES", 32 << 10),
         mock.patch.object(driver, "_FOLLOWER_RETENTION_BYTES", 16 << 10),
-        mock.patch.object(tracker, "_REACHABLE_RETENTION_BYTES", 256 << 10),
+        mock.patch.object(MemoryBudget, "get_retention_bytes", lambda _: 256 << 10),
         mock.patch.object(tracker, "_UNREACHABLE_RETENTION_BYTES", 2 << 10),
     ):
         yield

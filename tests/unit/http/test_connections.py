@@ -17,11 +17,13 @@ import uvloop
 
 from tests.support.fake_peer import FakePeer, serve_peer
 from tests.support.http_requests import register_rows
+from tests.support.waiting import wait_until
 from topicring.coordinator.admission import Admission
 from topicring.coordinator.search import QueryAnswer
 from topicring.model.api import MAX_BODY_BYTES
 from topicring.model.errors import OverloadedError
-from topicring.server.http import bodies, connections
+from topicring.runtime import memory_budget
+from topicring.server.http import connections
 from topicring.server.http.responses import Response
 
 CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
@@ -182,20 +184,13 @@ def test_full_budget_evicts_only_old_transfers(
     server, open_socket, monkeypatch, min_eviction_age, expected_status
 ):
     assert server.openapi  # The harness fetches it once, and it is a large body itself.
-    is_full = threading.Event()
-    reserve_bytes = bodies.TransferBudget.reserve_bytes
-
-    def observe_reservation(budget, transfer, byte_count):
-        if byte_count == 2_000_000:
-            is_full.set()
-        return reserve_bytes(budget, transfer, byte_count)
-
-    monkeypatch.setattr(bodies.TransferBudget, "reserve_bytes", observe_reservation)
-    monkeypatch.setattr(bodies, "MAX_TRANSFER_BYTES", 2_000_000)
-    monkeypatch.setattr(bodies, "MIN_EVICTION_AGE", min_eviction_age)
+    monkeypatch.setattr(memory_budget, "MAX_BUDGET_BYTES", 15_000_000)
+    monkeypatch.setattr(memory_budget, "MIN_EVICTION_AGE", min_eviction_age)
+    budget = server.peer.runtime.memory_budget
+    budget.measure_free_bytes()
     stalled = start_upload(server, open_socket, 2_000_001)
     stalled.sendall(b" " * 2_000_000)
-    assert is_full.wait(60)
+    wait_until(lambda: budget.request_bytes == 2_000_000 - memory_budget.UNCOUNTED_BYTES)
     assert server.send_request("POST", "/v1/query", {"vector": [0, 0, 0]}).status == 200
     # Too large to arrive with its headers, in which case there would be no transfer to refuse.
     body = {"descriptors": [{"vector": [0, 0, 0], "source": "s" * 2000}] * 900}

@@ -319,7 +319,7 @@ class Rebalancer:
         )
         target = Participant(generate_id(self._runtime.rng), 0, assign_slots(founders))
         handoff = Handoff(generate_id(self._runtime.rng), edge, _build_participant(own), target)
-        with self._driver.capture_writes() as writes:
+        with self._driver.capture_writes(edge) as writes:
             await self._replica.propose(Begin(handoff.id, handoff), STEP_TIMEOUT)
             outgoing = self._driver.get_outgoing(handoff)
             has_rows = await self._driver.keep_split_rows(outgoing)

@@ -82,6 +82,7 @@ class LocalState:
         self.is_low_latency = False
         self.heartbeat_interval = timing.heartbeat_interval
         self.trim_index = 0
+        self.retention_bytes = 16 << 20  # Of applied entries in memory. The driver sets it.
         self.read_rate = 0.0
         # As in the newest append that this member has received or sent.
         self.highest_deadline = math.inf

@@ -8,9 +8,8 @@ from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.progress import LeaseBound, Progress
 
-# Entries kept in memory for a member that is behind. The first limit lets a snapshot transfer
-# finish during a bulk load; the second saves a transfer after a short outage.
-_REACHABLE_RETENTION_BYTES = 512 << 20
+# Entries kept in memory for a member that is behind, which saves it a fetch from the disk after a
+# short outage. A reachable one gets `retention_bytes`, which follows from the memory budget.
 _UNREACHABLE_RETENTION_BYTES = 8 << 20
 
 _get_synced_index = attrgetter("synced_index")
@@ -103,9 +102,9 @@ class GroupTracker:
             follower.heard_at = min(follower.heard_at + duration, now)
 
     def compute_trim_index(self, now: float) -> int:
-        log = self._local.log
-        reachable_floor = log.find_suffix(_REACHABLE_RETENTION_BYTES)
-        unreachable_floor = log.find_suffix(_UNREACHABLE_RETENTION_BYTES)
+        log, max_bytes = self._local.log, self._local.retention_bytes
+        reachable_floor = log.find_suffix(max_bytes)
+        unreachable_floor = log.find_suffix(min(max_bytes, _UNREACHABLE_RETENTION_BYTES))
         index = log.commit_index
         for follower in self.followers.values():
             if follower.synced_index < index:

@@ -408,6 +408,8 @@ class Driver:
         if log.base_index < self._local.trim_index or log.byte_count > _FOLLOWER_RETENTION_BYTES:
             floor = 0 if self._node.leader else log.find_suffix(_FOLLOWER_RETENTION_BYTES)
             log.trim(min(max(self._local.trim_index, floor), applier.applied_index))
+        budget = self._runtime.memory_budget
+        budget.log_bytes, self._local.retention_bytes = log.byte_count, budget.get_retention_bytes()
 
     def _start_jobs(self, now: float) -> None:
         if self._snapshot_job is None and self._snapshots.has_job(now):

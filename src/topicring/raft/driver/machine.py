@@ -5,11 +5,12 @@ from typing import Any, Protocol, TypeVar
 
 from topicring.protocol.raft_state import Entry
 from topicring.protocol.state_size import StateSize
+from topicring.runtime.memory_budget import MIN_BUDGET_BYTES
 from topicring.storage.files import Content, FileStore, StoredFile
 
 State = TypeVar("State")
 
-MEMORY_MARGIN_BYTES = 32 << 20  # For links, requests and the log.
+MEMORY_MARGIN_BYTES = MIN_BUDGET_BYTES  # For links, requests and the log.
 # A copy needs only this share of the margins that a write needs, so a full range can be copied.
 COPY_MARGIN_SHARE = 0.25
 

@@ -11,8 +11,7 @@ import numpy as np
 from topicring.curve.interval import Interval, increment_key
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import TopicringError
-from topicring.model.keys import Keys, decode_keys, search_keys, sort_unique_keys, view_key_strings
-from topicring.protocol.commands import Write
+from topicring.model.keys import Keys, decode_keys, sort_unique_keys, view_key_strings
 from topicring.protocol.handoff_messages import (
     SMALL_STEP_TIMEOUT,
     STEP_TIMEOUT,
@@ -25,6 +24,7 @@ from topicring.raft.core.window import SendWindow
 from topicring.replica.group_caller import ATTEMPT_TIMEOUT
 from topicring.replica.handoff.pacing import HandoffPacer
 from topicring.replica.reads.cold import read_rows
+from topicring.replica.state.captured_writes import CapturedWrites
 from topicring.replica.state.history import MAX_RECORD_ROWS
 from topicring.replica.state.range_state import RangeState
 from topicring.runtime.environment import Runtime
@@ -56,9 +56,9 @@ class Copier:
         is_paced: Callable[[], bool] = lambda: False,
     ) -> None:
         """`send_stage` also takes the timeouts of `GroupCaller.call`."""
-        # The caller appends every write that is applied from now on.
-        self.captured_writes: list[Write] = []
-        self.pacer: HandoffPacer | None = None
+        # The caller adds every write that is applied from now on.
+        self.captured_writes = CapturedWrites(handoff.interval, runtime.memory_budget)
+        self._pacer: HandoffPacer | None = None
         self._runtime = runtime
         self._state = state
         self._handoff = handoff
@@ -72,6 +72,9 @@ class Copier:
 
     async def close(self) -> None:
         await self._tasks.close()
+
+    def set_pacer(self, pacer: HandoffPacer | None) -> None:
+        self._pacer, self.captured_writes.is_paced = pacer, pacer is not None
 
     async def copy_interval(self) -> None:
         record_groups = self._export_records()
@@ -89,17 +92,13 @@ class Copier:
 
     async def copy_changes(self) -> int:
         """Send the current value of each key written since the last call. Return their count."""
-        interval = self._handoff.interval
-        writes = [write for write in self.captured_writes if write.get_span().overlaps(interval)]
-        self.captured_writes.clear()
-        if not writes:
+        changes = self.captured_writes.take_changes()
+        if not changes.request_keys:
             return 0
         # A request without a record was rejected, or has an issue time that Seal expires.
-        request_keys = {key for write in writes for key in write.list_request_keys()}
-        record_groups = self._export_records(request_keys)
-        keys = await self._runtime.run_in_worker(lambda: _collect_keys(writes, interval))
-        row_bytes = sum(write.rows.byte_count for write in writes if write.rows)
-        mean_row_bytes = 1 + row_bytes // sum(write.row_count for write in writes)
+        record_groups = self._export_records(changes.request_keys)
+        keys = await self._runtime.run_in_worker(lambda: _collect_keys(changes.key_parts))
+        mean_row_bytes = 1 + changes.row_bytes // max(changes.row_count, 1)
         step = min(ROWS_PER_STAGE, ROW_BYTES_PER_STAGE // mean_row_bytes)
         for offset in range(0, len(keys), step):
             changed_keys = keys[offset : offset + step]
@@ -130,8 +129,13 @@ class Copier:
         )
         return await read_rows(self._runtime, page)
 
+    def _get_pacer(self) -> HandoffPacer | None:
+        """A limit on bandwidth never prolongs the wait of a write."""
+        return None if self.captured_writes.is_full() else self._pacer
+
     def _get_max_stage_bytes(self) -> int:
-        paced_bytes = max(self.pacer.max_stage_bytes, MIN_WINDOW_BYTES) if self.pacer else math.inf
+        pacer = self._get_pacer()
+        paced_bytes = max(pacer.max_stage_bytes, MIN_WINDOW_BYTES) if pacer else math.inf
         return int(min(MAX_WRITE_BYTES, self._window.max_bytes // 2, paced_bytes))
 
     def _export_records(self, request_keys: set[bytes] | None = None) -> _RecordGroups:
@@ -155,6 +159,7 @@ class Copier:
         record_groups: list[dict[bytes, bytes]],
     ) -> None:
         """Pack the three kinds of content side by side, since each stage costs a commit."""
+        self.captured_writes.check_complete()  # Or the rest of the copy would be wasted.
         max_bytes = self._get_max_stage_bytes()
         row_parts = (part.encode() for part in rows.split(max_bytes)) if rows else ()
         key_parts = [deleted_keys] if deleted_keys else []
@@ -165,7 +170,8 @@ class Copier:
                 self._handoff.id, self._stage_count, row_part or b"", key_part or b"", records or {}
             )
             rate = PACED_BYTES_PER_SECOND if self._is_paced() else MAX_BYTES_PER_SECOND
-            delay = self.pacer.reserve_bytes(_count_bytes(stage)) if self.pacer else 0.0
+            pacer = self._get_pacer()
+            delay = pacer.reserve_bytes(_count_bytes(stage)) if pacer else 0.0
             resume_time = self._runtime.get_time() + max(delay, len(stage.rows) / rate)
             self._in_flight_bytes += _count_bytes(stage)
             attempt = self._tasks.spawn(self._attempt_stage(stage, self._in_flight_bytes))
@@ -219,11 +225,10 @@ def _count_bytes(stage: Stage) -> int:
     return len(stage.rows) + len(stage.deleted_keys) + record_bytes
 
 
-def _collect_keys(writes: list[Write], interval: Interval) -> Keys:
-    """Return the distinct keys of `writes` that lie in `interval`, in ascending order."""
-    keys = decode_keys(b"".join(write.keys for write in writes))
-    keys = keys[sort_unique_keys(keys)[0]]
-    return keys[search_keys(keys, interval.start) : search_keys(keys, interval.end)]
+def _collect_keys(key_parts: list[bytes]) -> Keys:
+    """Return the distinct keys in ascending order."""
+    keys = decode_keys(b"".join(key_parts))
+    return keys[sort_unique_keys(keys)[0]]
 
 
 def _subtract_keys(keys: Keys, present_keys: Keys) -> bytes:

@@ -9,10 +9,10 @@ import functools
 import logging
 from collections.abc import Iterator
 
+from topicring.curve.interval import Interval
 from topicring.model.errors import TopicringError
 from topicring.model.ring import RangeRecord
 from topicring.protocol import steps
-from topicring.protocol.commands import Write
 from topicring.protocol.handoff_messages import (
     GET_PHASE,
     KEEP_SPLIT_ROWS,
@@ -30,6 +30,7 @@ from topicring.replica.group_caller import GroupCaller
 from topicring.replica.handoff.copier import ROWS_PER_STAGE, Copier
 from topicring.replica.handoff.pacing import HandoffPacer
 from topicring.replica.replica import Replica
+from topicring.replica.state.captured_writes import CapturedWrites
 from topicring.runtime.tasks import gather_results
 
 logger = logging.getLogger(__name__)
@@ -58,15 +59,18 @@ class HandoffDriver:
         return outgoing
 
     @contextlib.contextmanager
-    def capture_writes(self) -> Iterator[list[Write]]:
-        """Yield a list that collects each write as it is applied."""
+    def capture_writes(
+        self, interval: Interval, captured: CapturedWrites | None = None
+    ) -> Iterator[CapturedWrites]:
+        """Collect each write to `interval` as it is applied, after those in `captured`."""
         machine = self._replica.machine
-        writes: list[Write] = []
-        machine.captured_writes = writes
+        captured = captured or CapturedWrites(interval, self._context.runtime.memory_budget)
+        machine.captured_writes = captured
         try:
-            yield writes
+            yield captured
         finally:
             machine.captured_writes = None
+            captured.clear()
 
     async def keep_split_rows(self, outgoing: Outgoing) -> bool:
         """Return whether every founder of the target keeps the interval's rows as of Begin."""
@@ -83,7 +87,7 @@ class HandoffDriver:
             return False
 
     async def transfer_interval(
-        self, outgoing: Outgoing, later_writes: list[Write] | None = None
+        self, outgoing: Outgoing, later_writes: CapturedWrites | None = None
     ) -> None:
         """Run a handoff that this leader began, up to but excluding Finish.
 
@@ -101,22 +105,19 @@ class HandoffDriver:
             send_step,
             lambda: replica.is_serving_queries,
         )
-        if (pacer := HandoffPacer(self._context, handoff)).is_limited:
-            copier.pacer = pacer
-        if later_writes is not None:
-            copier.captured_writes += later_writes
-            later_writes.clear()
-        replica.machine.captured_writes = copier.captured_writes
         try:
-            await (copier.copy_interval() if later_writes is None else copier.copy_records())
-            is_close = copier.pacer and await self._copy_changes(copier, MAX_PACED_PASSES)
-            copier.pacer = None  # Writes will wait for the rest.
-            if not is_close:
-                await self._copy_changes(copier, MAX_CATCH_UP_PASSES)
-            await self._propose_step(steps.Freeze(handoff.id))
-            await copier.copy_changes()
+            with self.capture_writes(handoff.interval, later_writes) as captured:
+                copier.captured_writes = captured
+                if (pacer := HandoffPacer(self._context, handoff)).is_limited:
+                    copier.set_pacer(pacer)
+                await (copier.copy_interval() if later_writes is None else copier.copy_records())
+                is_close = pacer.is_limited and await self._copy_changes(copier, MAX_PACED_PASSES)
+                copier.set_pacer(None)  # Writes will wait for the rest.
+                if not is_close:
+                    await self._copy_changes(copier, MAX_CATCH_UP_PASSES)
+                await self._propose_step(steps.Freeze(handoff.id))
+                await copier.copy_changes()
         finally:
-            replica.machine.captured_writes = None
             await copier.close()
 
         seal = copier.build_seal()

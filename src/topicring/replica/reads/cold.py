@@ -16,6 +16,7 @@ from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.protocol.replica_messages import LeaseClaim, Redirect, ScanReply, SearchReply
 from topicring.runtime.environment import Runtime
+from topicring.runtime.memory_budget import Reservation
 from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.transport.calls import fail_future, resolve_future
 
@@ -31,6 +32,7 @@ class ColdReply(Generic[Reply]):
     """Stands for a reply whose payloads must still be read."""
 
     load: Callable[[], Reply]  # It blocks.
+    byte_count: int  # At most about this much, once they are read.
     lease: LeaseClaim | None = None
 
     def load_leased(self) -> Reply:
@@ -48,7 +50,7 @@ def complete_reply(
     if isinstance(result, (SearchReply, ScanReply, Redirect)):
         return result
     if isinstance(result, ColdReply):
-        return load_from_disk(runtime, result.load_leased, timeout)
+        return _load_reply(runtime, result, timeout)
     return _complete_later(runtime, result, timeout)
 
 
@@ -58,7 +60,16 @@ async def _complete_later(
     cold = await result
     if not isinstance(cold, ColdReply):
         return cold
-    return await load_from_disk(runtime, cold.load_leased, timeout)
+    return await _load_reply(runtime, cold, timeout)
+
+
+def _load_reply(runtime: Runtime, cold: ColdReply[Reply], timeout: float) -> asyncio.Future[Reply]:
+    memory = Reservation(runtime.memory_budget, "replies")
+    memory.expect_bytes(2 * cold.byte_count)  # With their decoded copy.
+    reply = load_from_disk(runtime, cold.load_leased, timeout)
+    if memory.counted_bytes:
+        reply.add_done_callback(lambda _: memory.release())
+    return reply
 
 
 def load_from_disk(

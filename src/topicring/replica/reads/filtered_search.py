@@ -46,6 +46,9 @@ RESERVED_VIEW_COUNT = 4  # These count as free only for a client that holds none
 CLIENT_SHARE_FACTOR = 4
 # The coordinator asks again for the queries that do not fit.
 MAX_REPLY_BYTES = 4 << 20
+# The unfinished replies of all views take at most this share of the memory budget for requests.
+# Sending one early frees its memory, and costs only a call.
+UNFINISHED_REPLY_SHARE = 1 / 16
 LAG_POLL_INTERVAL = 0.05
 # With a live leader, waiting this long is cheaper than searching some queries twice.
 MAX_COMMIT_WAIT = 0.15
@@ -206,7 +209,7 @@ class FilteredSearchService:
     async def _search_view(self, request: SelectRequest, deferred: DeferredFilteredSearch) -> None:
         view, interval, hits = deferred.view, deferred.interval, deferred.reply.hits
         byte_count = 0
-        while len(hits) < len(request.queries) and byte_count < MAX_REPLY_BYTES:
+        while len(hits) < len(request.queries) and byte_count < self._get_max_reply_bytes():
             first = len(hits)
             if len(request.queries) == 1 or not await self._search_slice(request, deferred):
                 indices = range(len(hits), len(request.queries))
@@ -218,6 +221,10 @@ class FilteredSearchService:
                 for result in results:
                     deferred.add_hits(_restore_query(request, len(hits)), result)
             byte_count += sum(map(len, hits[first:]))
+
+    def _get_max_reply_bytes(self) -> float:
+        shared_bytes = UNFINISHED_REPLY_SHARE * self._runtime.memory_budget.request_limit
+        return min(MAX_REPLY_BYTES, shared_bytes / self._view_count)
 
     async def _search_slice(self, request: SelectRequest, deferred: DeferredFilteredSearch) -> bool:
         """Answer the next queries. Return False if that stops at one which exceeds a slice."""

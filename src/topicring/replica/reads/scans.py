@@ -45,7 +45,8 @@ def scan_table(
         read, rows = page.read_batch, try_read_rows(page)
     if rows is not None:
         return ScanReply(rows.encode(), page.end, position=position)
-    return ColdReply(lambda: ScanReply(read().encode(), page.end, position=position))
+    byte_count = min(int(page.rows.gather_row_bytes().sum()), MAX_SCAN_BYTES)
+    return ColdReply(lambda: ScanReply(read().encode(), page.end, position=position), byte_count)
 
 
 def _select_page(table: DescriptorTable, request: ScanRequest, interval: Interval) -> ScanPage:

@@ -47,7 +47,7 @@ def attempt_search(
             return None
     if isinstance(result, list):
         return SearchReply(answered, result, records)
-    return ColdReply(functools.partial(_load_reply, answered, result, records))
+    return ColdReply(functools.partial(_load_reply, answered, result, records), len(result.encoded))
 
 
 def restrict_reply(

@@ -13,6 +13,7 @@ from collections.abc import Awaitable
 from dataclasses import dataclass
 
 from topicring.index.pending_search import MAX_PASS_SEARCHES, PendingSearch, run_searches
+from topicring.model.descriptor import MAX_PAYLOAD_BYTES
 from topicring.model.errors import OverloadedError
 from topicring.protocol.commands import Write
 from topicring.protocol.replica_messages import (
@@ -29,6 +30,7 @@ from topicring.replica.reads.search import find_scope, may_change_hits
 from topicring.replica.replica import Replica
 from topicring.replica.state.pending import PendingCommands
 from topicring.runtime.environment import Runtime
+from topicring.runtime.memory_budget import Reservation
 
 # Bounds the memory of frozen rows, and the time by which a burst delays the queries after it.
 MAX_QUEUED_SEARCHES = 4 * MAX_PASS_SEARCHES
@@ -53,6 +55,17 @@ class WideSearchService:
         self._scanner: asyncio.Task[None] | None = None  # It ends when the queue is empty.
 
     async def search(self, replica: Replica, request: SearchRequest) -> SearchReply | Redirect:
+        # The sizes of the hits are known only once a whole pass has built its replies.
+        memory = Reservation(self._runtime.memory_budget, "replies")
+        memory.expect_bytes(request.k * MAX_PAYLOAD_BYTES)
+        try:
+            return await self._search_until_fresh(replica, request)
+        finally:
+            memory.release()
+
+    async def _search_until_fresh(
+        self, replica: Replica, request: SearchRequest
+    ) -> SearchReply | Redirect:
         deadline = self._runtime.get_time() + TIMEOUT_SHARE * request.timeout
         outcome: _Outcome | None = None
         while True:

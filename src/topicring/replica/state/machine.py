@@ -24,6 +24,7 @@ from topicring.protocol.state_size import StateSize
 from topicring.protocol.steps import Adopt, Release, SourceStep
 from topicring.replica.directory import Directory
 from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
+from topicring.replica.state.captured_writes import CapturedWrites
 from topicring.replica.state.deletions import RecentDeletions, find_affected_names
 from topicring.replica.state.pending import PendingCommands
 from topicring.replica.state.range_state import RangeState
@@ -46,7 +47,7 @@ class RangeMachine:
         self.unacknowledged: dict[int, Write | None] = {}
         self.get_acknowledged_index: Callable[[], int] = lambda: sys.maxsize
         # Set by a leader while it copies an interval: collects the writes that the copy may miss.
-        self.captured_writes: list[Write] | None = None
+        self.captured_writes: CapturedWrites | None = None
         self.recent_deletions = RecentDeletions(self.state)
         # The history has the log index of every change after this one. None before the first entry.
         self._change_floor: int | None = None
@@ -95,7 +96,7 @@ class RangeMachine:
         elif isinstance(command, Adopt | Takeover):  # Another log has the changes of the new keys.
             self._change_floor = entry.index
         if self.captured_writes is not None and isinstance(command, Write):
-            self.captured_writes.append(command)
+            self.captured_writes.add_write(command)
         names = find_affected_names(self.state, command)
         result = apply_command(self.state, command, entry.index)
         self.recent_deletions.record_command(entry.index, command, result, names)

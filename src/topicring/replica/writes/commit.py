@@ -39,9 +39,6 @@ from topicring.replica.writes.relay import RELAYED_TIMEOUT_FRACTION
 
 # A member without a leader holds a write this long. Another member may know one.
 ELECTION_TIMEOUT = 1.0
-# Batches wait while a handoff has this many changed rows left to copy. Otherwise a bulk load can
-# outpace the copy, and the range that most needs to split never does.
-MAX_UNCOPIED_ROWS = 65_536
 # An append of small writes takes along the bulk writes that have been held for this share.
 MIN_PIGGYBACK_SHARE = 0.8
 # All ranges see the same pauses and bursts of bulk requests, so a hold that those end wakes the
@@ -216,7 +213,13 @@ def _is_responsible(replica: Replica, write: Write) -> bool:
 
 def _is_blocked(replica: Replica, write: Write) -> bool:
     """Return whether a handoff blocks `write`, whose keys the group owns."""
-    if write.row_count > 1 and _count_uncopied_rows(replica) >= MAX_UNCOPIED_ROWS:
+    captured = replica.machine.captured_writes
+    if (
+        captured is not None
+        and write.row_count > 1
+        and captured.is_full()
+        and write.get_span().overlaps(captured.interval)
+    ):
         return True
     return not write.is_within(replica.state.writable_interval)
 
@@ -229,7 +232,3 @@ async def _wait_until_unblocked(replica: Replica, write: Write, timeout: float) 
             )
     except TimeoutError:
         raise UnavailableError(f"range {replica.state.interval} is frozen by a handoff") from None
-
-
-def _count_uncopied_rows(replica: Replica) -> int:
-    return sum(write.row_count for write in replica.machine.captured_writes or ())

@@ -1,23 +1,14 @@
-"""Receiving and sending bodies at the client's pace, under a budget for their memory."""
+"""Receiving bodies at the client's pace, within the memory budget."""
 
-import contextlib
 import errno
 import mmap
-from collections.abc import Iterator
-from dataclasses import dataclass
 
 from topicring.model import error_texts
 from topicring.model.errors import ErrorReason, InvalidRequestError, OverloadedError, TooLargeError
-from topicring.runtime.environment import Runtime
+from topicring.runtime.memory_budget import Reservation
 from topicring.server.http.connections import Connection
 from topicring.server.http.parsing import Request
-from topicring.server.http.responses import Response
 
-# Bodies up to this size bypass the budget, since the number of connections bounds their total.
-SMALL_BODY_BYTES = 64 << 10
-MAX_TRANSFER_BYTES = 128 << 20
-# Younger transfers are never evicted, so that a burst of healthy ones cannot evict each other.
-MIN_EVICTION_AGE = 2.0
 # A larger body gets its own mapping. Growing it on the heap would copy up to 8 MiB at once.
 _MAX_HEAP_BODY_BYTES = 1 << 20
 
@@ -26,49 +17,6 @@ Body = bytes | bytearray | mmap.mmap
 
 class UnsupportedEncodingError(InvalidRequestError):
     http_status = 415
-
-
-@dataclass(eq=False, slots=True)
-class Transfer:
-    connection: Connection
-    start_time: float
-    byte_count: int = 0
-
-
-class TransferBudget:
-    """Bounds the memory of the large bodies that are being received or sent."""
-
-    def __init__(self, runtime: Runtime) -> None:
-        self._runtime = runtime
-        self._transfers: list[Transfer] = []  # Oldest first.
-        self.byte_count = 0
-
-    @contextlib.contextmanager
-    def open_transfer(self, connection: Connection) -> Iterator[Transfer]:
-        transfer = Transfer(connection, self._runtime.get_time())
-        self._transfers.append(transfer)
-        try:
-            yield transfer
-        finally:
-            self._release_transfer(transfer)
-
-    def reserve_bytes(self, transfer: Transfer, byte_count: int) -> bool:
-        """Raise the share of `transfer` to `byte_count`. Return whether the total still fits."""
-        self.byte_count += byte_count - transfer.byte_count
-        transfer.byte_count = byte_count
-        while self.byte_count > MAX_TRANSFER_BYTES:
-            oldest = next((other for other in self._transfers if other is not transfer), None)
-            if oldest is None or self._runtime.get_time() - oldest.start_time < MIN_EVICTION_AGE:
-                return False
-            self._release_transfer(oldest)
-            oldest.connection.abort()
-        return True
-
-    def _release_transfer(self, transfer: Transfer) -> None:
-        self.byte_count -= transfer.byte_count
-        transfer.byte_count = 0
-        if transfer in self._transfers:
-            self._transfers.remove(transfer)
 
 
 def check_body_encoding(request: Request) -> None:
@@ -85,10 +33,10 @@ def check_body_size(byte_count: int, max_bytes: int) -> None:
 
 
 async def receive_body(
-    connection: Connection, request: Request, max_bytes: int, budget: TransferBudget
+    connection: Connection, request: Request, max_bytes: int, memory: Reservation
 ) -> Body:
     body, mapping, byte_count = bytearray(), None, 0
-    with budget.open_transfer(connection) as transfer:
+    with memory.open_transfer(connection.abort):
         if request.expects_continue():
             connection.send_continue()
         try:
@@ -96,8 +44,7 @@ async def receive_body(
                 chunk = await connection.read_body(request)
                 byte_count += len(chunk)
                 check_body_size(byte_count, max_bytes)
-                if byte_count > SMALL_BODY_BYTES and not budget.reserve_bytes(transfer, byte_count):
-                    raise OverloadedError("too many large bodies are in transfer; retry later")
+                memory.add_bytes(len(chunk))
                 body += chunk
                 if byte_count > _MAX_HEAP_BODY_BYTES:
                     mapping = mapping or mmap.mmap(-1, max_bytes, mmap.MAP_PRIVATE)
@@ -115,16 +62,3 @@ async def receive_body(
         return body
     mapping.resize(byte_count)
     return mapping
-
-
-async def send_large_response(
-    connection: Connection,
-    request: Request,
-    response: Response,
-    budget: TransferBudget,
-    can_refuse: bool,
-) -> None:
-    with budget.open_transfer(connection) as transfer:
-        if not budget.reserve_bytes(transfer, len(response.body)) and can_refuse:
-            raise OverloadedError("too many large bodies are in transfer; retry later")
-        await connection.stream_response(request, response)

@@ -9,7 +9,7 @@ import heapq
 import itertools
 import math
 from collections import OrderedDict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import cast
 
 import msgspec
@@ -55,6 +55,19 @@ class _KnownHead(msgspec.Struct):
     template: bytes
     request: Request
     start_request: Callable[[bytes], None]  # Takes the body.
+
+
+def _split_body(response: Response) -> Iterator[bytes]:
+    """Yield chunks of BODY_CHUNK_BYTES, and a shorter last one."""
+    chunk = b""
+    for part in (response.body, *(response.parts or ())):
+        offset = 0
+        while (end := offset + BODY_CHUNK_BYTES - len(chunk)) <= len(part):
+            yield chunk + part[offset:end]
+            chunk, offset = b"", end
+        chunk += part[offset:]
+    if chunk:
+        yield chunk
 
 
 class Connection(asyncio.Protocol):
@@ -112,14 +125,14 @@ class Connection(asyncio.Protocol):
 
     async def stream_response(self, request: Request, response: Response) -> None:
         """Send the body in chunks, so that the transport holds no copy of it."""
-        body, transport = b"" if request.method == "HEAD" else response.body, self.transport
+        transport = self.transport
         if not transport.is_closing():
             transport.write(self._format_head(request, response))
-        for offset in range(0, len(body), BODY_CHUNK_BYTES):
+        for chunk in () if request.method == "HEAD" else _split_body(response):
             await self._progress.wait_until(lambda: self._stall_timer is None)
             if transport.is_closing():
                 break
-            transport.write(body[offset : offset + BODY_CHUNK_BYTES])
+            transport.write(chunk)
             await asyncio.sleep(0)
         self._finish_request(request)
 

@@ -32,7 +32,7 @@ class CorsPolicy:
 
     def add_headers(self, response: Response, request: Request, operation: Operation) -> Response:
         headers = response.headers + self._get_headers(request, operation)
-        return Response(response.body, response.status, headers)
+        return Response(response.body, response.status, headers, response.parts)
 
     def answer_preflight(
         self, request: Request, operations: Mapping[str, Operation]

@@ -11,16 +11,23 @@ from topicring.model import api
 from topicring.model.errors import TooLargeError
 from topicring.model.filters import encode_key
 from topicring.model.query import UNSENT_VALUES
+from topicring.runtime.memory_budget import Reservation
 from topicring.server.http.responses import encode_json
 
 SLICE_VALUE_COUNT = 500  # Between two yields to the event loop.
+# A distinct value is held as its text, as its sort key and in the response.
+VALUE_COPY_COUNT = 3
+VALUE_OVERHEAD_BYTES = 400
 
 _ELEMENTS_DECODER = msgspec.json.Decoder(list[msgspec.Raw])
 _CONTAINER_TAG = b"\xff"  # After the tags of all value keys.
 
 
 async def encode_facets(
-    names: Sequence[str], answer: QueryAnswer, yield_to_queries: Callable[[], Awaitable[None]]
+    names: Sequence[str],
+    answer: QueryAnswer,
+    yield_to_queries: Callable[[], Awaitable[None]],
+    memory: Reservation,
 ) -> bytes:
     """Return the JSON of a `FacetResponse`. Each hit has a line for each of `names`."""
     hit_counts = Counter(values for _, _, values in answer.hits)
@@ -34,7 +41,7 @@ async def encode_facets(
             f"the values of facets exceed {api.MAX_RESULT_BYTES} bytes over the "
             f"{len(answer.hits)} results; lower k, or name fields with shorter values"
         )
-    counters = [_ValueCounter() for _ in names]
+    counters = [_ValueCounter(memory) for _ in names]
     value_count = 0
     for values, count in hit_counts.items():
         for counter, text in zip(counters, values.split(b"\n"), strict=False):
@@ -55,7 +62,8 @@ async def encode_facets(
 class _ValueCounter:
     """Values are equal as in a filter, so 2 and 2.0 share a count. A count is of descriptors."""
 
-    def __init__(self) -> None:
+    def __init__(self, memory: Reservation) -> None:
+        self._memory = memory
         self._counts: Counter[bytes] = Counter()  # By sort key.
         self._keys: dict[bytes, bytes] = {}  # By JSON text.
         self._texts: dict[bytes, bytes] = {}  # The first of each sort key.
@@ -77,6 +85,7 @@ class _ValueCounter:
 
     def _get_key(self, text: bytes) -> bytes:
         if (key := self._keys.get(text)) is None:
+            self._memory.add_bytes(VALUE_OVERHEAD_BYTES + VALUE_COPY_COUNT * len(text))
             value = json.loads(text)
             if isinstance(value, dict | list):
                 key = _CONTAINER_TAG + json.dumps(value, sort_keys=True).encode()

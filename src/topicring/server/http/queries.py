@@ -311,30 +311,32 @@ class QueryHandlers:
         query = replace(query, facets=fields)
         answer = await self._coordinator.query(query, call.get_timeout(), call.ticket)
         self._metrics.record_query(None, answer.has_failed_range)
-        return Response(
-            await encode_facets(names, answer, self._coordinator.admission.yield_to_queries)
-        )
+        yield_to_queries = self._coordinator.admission.yield_to_queries
+        return Response(await encode_facets(names, answer, yield_to_queries, call.get_memory()))
 
     async def _answer_batch(self, call: RoutedRequest) -> Response:
         """Answer up to 1,000 queries, each on its own terms."""
         admission = self._coordinator.admission
         requests = await self._decode_batch(call.body)
         results = await self._search_batch(requests, call)
-        parts, hit_count, status = [], 0, 200
+        parts: list[bytes] = []
+        hit_count, status = 0, 200
         for request, result in zip(requests, results, strict=True):
-            try:
-                if isinstance(result, TopicringError):
-                    raise result
-                parts.append(self._encode_answer(request, result, is_plain=False))
-            except TopicringError as error:
-                self._metrics.record_error(error.code)
-                parts.append(encode_json(api.ErrorResponse(describe_error(error))))
+            if isinstance(result, QueryAnswer):
+                hits, hit_count = result.hits, hit_count + len(result.hits) + 10
+                try:
+                    parts += self._encode_answer(request, result, is_plain=False), b","
+                except TopicringError as error:
+                    result = error.with_traceback(None)
+                hits.clear()  # The text takes over their memory and their reservation.
+            if isinstance(result, TopicringError):
+                self._metrics.record_error(result.code)
+                parts += encode_json(api.ErrorResponse(describe_error(result))), b","
                 status = 207
-                continue
-            if (hit_count := hit_count + len(result.hits) + 10) >= SLICE_HIT_COUNT:
+            if hit_count >= SLICE_HIT_COUNT:
                 hit_count = 0
                 await admission.yield_to_queries()
-        return Response(b'{"answers":[%b]}' % b",".join(parts), status)
+        return Response(b'{"answers":[', status, parts=[*parts[:-1], b"]}"])
 
     async def _search_batch(
         self, requests: list[api.QueryRequest], call: RoutedRequest

@@ -157,7 +157,7 @@ class ReadHandlers:
             parse_boolean(call.parameters, "durable"),
             end,
         )
-        text, next_start = await self._encode_page(rows, next_start)
+        text, next_start = await self._encode_page(call, rows, next_start)
         next_cursor = None if next_start is None else encode_cursor(next_start, listing)
         return Response(b'{"descriptors":[%b],"next_cursor":%b}' % (text, encode_json(next_cursor)))
 
@@ -168,7 +168,7 @@ class ReadHandlers:
         if keys:
             timeout = call.get_timeout()
             page = await self._coordinator.get_descriptors(sorted(keys), timeout, request.durable)
-            text, next_key = await self._encode_page(*page)
+            text, next_key = await self._encode_page(call, *page)
         next_id = None if next_key is None else next_key.hex()
         return Response(b'{"descriptors":[%b],"next_id":%b}' % (text, encode_json(next_id)))
 
@@ -189,16 +189,18 @@ class ReadHandlers:
         return Response(encode_json(api.DigestPage(rows.key_data, rows.payloads, next_cursor)))
 
     async def _encode_page(
-        self, rows: DescriptorBatch, next_key: bytes | None
+        self, call: RoutedRequest, rows: DescriptorBatch, next_key: bytes | None
     ) -> tuple[bytes, bytes | None]:
         """Return the JSON objects of the rows that fit a page, and the key at which it ends."""
         chunks: list[bytes] = []
+        call.get_memory().add_bytes(rows.byte_count)
         for offset in range(0, len(rows), SLICE_ITEM_COUNT):
             if sum(map(len, chunks)) >= MAX_PAGE_BYTES:
                 next_key = rows.get_key(offset)
                 break
             stop = min(offset + SLICE_ITEM_COUNT, len(rows))
             chunks.append(encode_descriptors(rows.slice(offset, stop)))
+            call.get_memory().add_bytes(len(chunks[-1]))
             if len(rows) >= SLICE_ITEM_COUNT:  # A pause would double the latency of a lookup.
                 await self._coordinator.admission.yield_to_queries()
         return b",".join(chunks), next_key

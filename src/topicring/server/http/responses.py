@@ -45,6 +45,11 @@ class Response(msgspec.Struct, frozen=True, gc=False):
     body: bytes
     status: int = 200
     headers: Headers = _JSON_HEADERS  # Sent verbatim, so never derived from a request.
+    # They follow `body`. Joining a large response would double its memory.
+    parts: list[bytes] | None = None
+
+    def count_bytes(self) -> int:
+        return len(self.body) if self.parts is None else sum(map(len, self.parts), len(self.body))
 
 
 def format_head(
@@ -56,7 +61,7 @@ def format_head(
     id_field = f"{CONNECTION_ID_HEADER}: {connection_id}\r\n".encode() if connection_id else b""
     if status == 204:
         return b"%b%02d GMT\r\n%b\r\n" % (head, now % 60, id_field)
-    fields = head, now % 60, id_field, len(response.body)
+    fields = head, now % 60, id_field, response.count_bytes()
     return b"%b%02d GMT\r\n%bContent-Length: %d\r\n\r\n" % fields
 
 

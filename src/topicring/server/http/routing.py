@@ -11,6 +11,7 @@ from topicring.coordinator.fair_queue import Ticket
 from topicring.coordinator.trace import TracedCall
 from topicring.model.api import MAX_ITEM_BYTES
 from topicring.runtime.environment import Runtime
+from topicring.runtime.memory_budget import Reservation
 from topicring.server.http.bodies import Body
 from topicring.server.http.connections import Connection
 from topicring.server.http.parsing import Request
@@ -58,6 +59,11 @@ class RoutedRequest(msgspec.Struct, gc=False):
         if self.claims is None:
             raise RuntimeError(f"the operation at {self.request.path} is not declared as a write")
         return self.claims
+
+    def get_memory(self) -> Reservation:
+        if self.ticket is None:
+            raise RuntimeError(f"the operation at {self.request.path} has no admitted demand")
+        return self.ticket.memory
 
     def get_path_id(self) -> str:
         return self.request.path.rpartition("/")[2]

@@ -25,19 +25,12 @@ from topicring.model.errors import (
 )
 from topicring.model.request_id import generate_request_id, parse_request_id
 from topicring.model.topic_space import check_topic_space
+from topicring.runtime.memory_budget import BUDGET_ERRORS, Reservation
 from topicring.runtime.overload import TARGET_LAG
 from topicring.runtime.tasks import TaskSet
-from topicring.server.http.bodies import (
-    SMALL_BODY_BYTES,
-    Body,
-    TransferBudget,
-    check_body_encoding,
-    check_body_size,
-    receive_body,
-    send_large_response,
-)
+from topicring.server.http.bodies import Body, check_body_encoding, check_body_size, receive_body
 from topicring.server.http.clients import ClientResolver, IpNetwork
-from topicring.server.http.connections import Connection, ConnectionManager
+from topicring.server.http.connections import BODY_CHUNK_BYTES, Connection, ConnectionManager
 from topicring.server.http.cors import CorsPolicy
 from topicring.server.http.inspection import InspectionHandlers, list_asset_operations
 from topicring.server.http.listener import Listener
@@ -61,6 +54,9 @@ from topicring.trust.tokens import TokenVerifier
 logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT = 2.0
+# The memory that a body takes while its request runs, as a multiple of its size. A write holds its
+# rows, their sorted copy and their messages. A read holds each number as a Python object.
+_BODY_EXPANSIONS = {"write": 4, "read": 8}
 _EMPTY_BODIES = (b"", b"{}", b"null")  # Some libraries send one with every request.
 
 
@@ -100,7 +96,7 @@ class HttpServer:
         self._ssl_context = ssl_context
         self._is_encrypted = ssl_context is not None or is_behind_tls_proxy
         self._metrics = metrics = Metrics(peer)
-        self._budget = TransferBudget(peer.runtime)
+        self._budget = peer.runtime.memory_budget
         self.inspection = InspectionHandlers(peer, metrics, worker)
         self._operations = [
             *ReadHandlers(peer.manifest, peer.coordinator, metrics).list_operations(),
@@ -185,6 +181,7 @@ class HttpServer:
                 if decode_body is None or (demand := decode_body(call)) is None:
                     demand = operation.estimate_demand(len(body), body, call.parameters)
                 call.ticket = self._admission.admit_request(call.client, demand, now)
+                call.ticket.memory.add_bytes(_BODY_EXPANSIONS[operation.kind] * len(body))
             if call.request_id or self._overload.recent_lag > TARGET_LAG:
                 self._subtract_socket_wait(call)
             call.deadline, ticket, try_start = now + call.timeout, call.ticket, operation.try_start
@@ -248,11 +245,14 @@ class HttpServer:
             declared_bytes = int(request.get_header(b"content-length").lstrip("0") or 0)
             check_body_size(declared_bytes, operation.max_body_bytes)
             # Refuse before the transfer, but hold no admission during it: the client sets its pace.
+            memory = Reservation(self._budget, call.client)
             if operation.estimate_demand:
                 demand = operation.estimate_demand(declared_bytes, b"", {})
                 self._admission.check_limits(call.client, demand, self._runtime.get_time())
-            max_bytes = operation.max_body_bytes
-            body = await receive_body(call.connection, request, max_bytes, self._budget)
+                memory.owner = call.client, demand[0]
+                memory.add_bytes(_BODY_EXPANSIONS[operation.kind] * declared_bytes)
+                memory.release()
+            body = await receive_body(call.connection, request, operation.max_body_bytes, memory)
         except Exception as error:
             self._finish_call(call, error)
         else:
@@ -262,9 +262,9 @@ class HttpServer:
         self, call: RoutedRequest, outcome: Response | Exception, is_refusal: bool = False
     ) -> None:
         """Release what the call holds first, since the client sets the pace of the response."""
-        if call.ticket is not None:
-            self._admission.release_request(call.ticket)
-        call.ticket, call.body = None, b""
+        if (ticket := call.ticket) is not None:
+            self._admission.release_request(ticket)
+        call.ticket, call.body, call.decoded_body = None, b"", None
         if type(outcome) is Response and self._cors is None:
             response = outcome
         else:
@@ -272,8 +272,10 @@ class HttpServer:
         duration, name = self._runtime.get_time() - call.start_time, call.operation.name
         if duration > self._slow_duration:
             response = self._slow_requests.log_request(call, response, duration)
-        if (sent_bytes := len(response.body)) > SMALL_BODY_BYTES:
-            self._tasks.spawn(self._send_large_response(call, response))
+        sent_bytes = response.count_bytes()
+        if sent_bytes > BODY_CHUNK_BYTES or response.parts:
+            memory = Reservation(self._budget, ticket.memory.owner if ticket else call.client)
+            self._start_large_response(call, response, memory)
             return
         self._metrics.record_request(name, response.status, duration, call.body_bytes, sent_bytes)
         if is_refusal:
@@ -288,6 +290,8 @@ class HttpServer:
             response = outcome
         elif isinstance(outcome, TopicringError):
             response = self._report_error(outcome)
+            # Its frames may refer to it again, and would hold their data until a full collection.
+            outcome.__traceback__ = outcome.__context__ = outcome.__cause__ = None
         else:
             logger.error("operation %s failed", call.operation.name, exc_info=outcome)
             error_type = OutcomeUnknownError if call.operation.kind == "write" else TopicringError
@@ -296,19 +300,27 @@ class HttpServer:
             return self._cors.add_headers(response, call.request, call.operation)
         return response
 
-    async def _send_large_response(self, call: RoutedRequest, response: Response) -> None:
-        # 429 promises that nothing was written, so the response to a write is always sent.
-        can_refuse = call.operation.kind != "write"
+    def _start_large_response(
+        self, call: RoutedRequest, response: Response, memory: Reservation
+    ) -> None:
+        """Reserve before any other request can take the bytes that the call has just released."""
         try:
-            await send_large_response(
-                call.connection, call.request, response, self._budget, can_refuse
-            )
-        except OverloadedError as error:
-            self._finish_call(call, error)
-        else:
-            duration, name = self._runtime.get_time() - call.start_time, call.operation.name
-            sizes = call.body_bytes, len(response.body)
-            self._metrics.record_request(name, response.status, duration, *sizes)
+            memory.expect_bytes(response.count_bytes())
+        except BUDGET_ERRORS as error:
+            # 429 promises that nothing was written, so the response to a write is always sent.
+            if call.operation.kind != "write":
+                self._finish_call(call, error)
+                return
+        self._tasks.spawn(self._send_large_response(call, response, memory))
+
+    async def _send_large_response(
+        self, call: RoutedRequest, response: Response, memory: Reservation
+    ) -> None:
+        with memory.open_transfer(call.connection.abort):
+            await call.connection.stream_response(call.request, response)
+        duration, name = self._runtime.get_time() - call.start_time, call.operation.name
+        sizes = call.body_bytes, response.count_bytes()
+        self._metrics.record_request(name, response.status, duration, *sizes)
 
     def _identify_client(self, call: RoutedRequest) -> str:
         """A read needs no token, so an invalid one only leaves the client with its address."""

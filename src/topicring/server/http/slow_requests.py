@@ -53,7 +53,7 @@ class SlowRequestLog:
             fields["idempotency_key"] = call.request.get_header(b"idempotency-key") or None
         logger.info(SLOW_REQUEST_MESSAGE, extra=fields)
         headers = *response.headers, ("X-Request-Id", request_id)
-        return Response(response.body, response.status, headers)
+        return Response(response.body, response.status, headers, response.parts)
 
 
 def _describe_calls(

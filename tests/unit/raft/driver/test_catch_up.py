@@ -10,6 +10,7 @@ from tests.support.raft.cluster import run_in_simulation
 from tests.support.simulation.interface import Shaper
 from topicring.raft.core import tracker
 from topicring.raft.driver.transfer import SnapshotSource
+from topicring.runtime.memory_budget import MemoryBudget
 from topicring.storage.disk import DiskSpace
 
 MEBIBYTE = 1 << 20
@@ -110,7 +111,7 @@ async def test_writes_beside_a_copy_do_not_restart_it(cluster):
     await cluster.found_group()
     await write_mebibytes(cluster, 40)
     with (
-        mock.patch.object(tracker, "_REACHABLE_RETENTION_BYTES", MEBIBYTE),
+        mock.patch.object(MemoryBudget, "get_retention_bytes", lambda _: MEBIBYTE),
         record_copies() as copies,
     ):
         [learner] = await cluster.add_learners(1)
