@@ -14,6 +14,7 @@ from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo
 from topicring.protocol.method import Method
 from topicring.transport.endpoint import Endpoint
+from topicring.transport.frames import PROTOCOL_VERSION
 
 MANIFEST = Manifest(exchange_id="test")
 DELAY = 0.01
@@ -22,6 +23,7 @@ ECHO = Method(1, bytes, bytes)
 SLEEP = Method(2, float, float)
 NOTIFY = Method(3, int, None)
 BULK_ECHO = Method(4, bytes, bytes, is_bulk=True)
+PRIORITY_ECHO = Method(7, bytes, bytes, has_priority=True)
 STORE = Method(200, tuple[bytes, float], int, ends_on_stall=True, may_forward=True)
 
 
@@ -35,6 +37,7 @@ def register_methods(endpoint):
 
     endpoint.register(ECHO, echo_request)
     endpoint.register(BULK_ECHO, echo_request)
+    endpoint.register(PRIORITY_ECHO, echo_request)
     endpoint.register(NOTIFY, echo_request)
     endpoint.register(SLEEP, lambda seconds, sender: asyncio.sleep(seconds, seconds))
     endpoint.register(STORE, lambda request, _: asyncio.sleep(request[1], len(request[0])))
@@ -42,10 +45,10 @@ def register_methods(endpoint):
 
 
 class Node:
-    def __init__(self, fabric, name, host, address, manifest):
+    def __init__(self, fabric, name, host, address, manifest, version):
         self.host = host
         self.process = host.start_process(name)
-        self.peer = PeerInfo(name, address, host.name, host.region)
+        self.peer = PeerInfo(name, address, host.name, host.region, version=version)
         self.network = SimulatedNetwork(fabric, self.process, address)
         self.endpoint = Endpoint(SimulatedRuntime(self.process), self.network, self.peer, manifest)
         self.received = register_methods(self.endpoint)
@@ -64,9 +67,11 @@ class Node:
         return self.run_function(self.endpoint.send, other.peer, NOTIFY, message)
 
 
-async def start_node(fabric, name, *, host=None, address=None, manifest=MANIFEST, drift=0.0):
+async def start_node(
+    fabric, name, *, host=None, address=None, manifest=MANIFEST, drift=0.0, version=PROTOCOL_VERSION
+):
     host = host or Host(fabric.scheduler, name, drift=drift)
-    node = Node(fabric, name, host, address or f"{name}:1", manifest)
+    node = Node(fabric, name, host, address or f"{name}:1", manifest, version)
     await node.run_function(node.endpoint.start)
     return node
 

@@ -28,6 +28,7 @@ class Method(Generic[Request, Reply]):
         is_background: bool = False,
         may_forward: bool = False,
         ends_on_stall: bool = False,
+        has_priority: bool = False,
     ) -> None:
         self.number = number
         self.decode_request = msgspec.msgpack.Decoder(request_type).decode
@@ -40,6 +41,8 @@ class Method(Generic[Request, Reply]):
         self.may_forward = may_forward
         # A late call has its link probed, and fails before its timeout if that link is stalled.
         self.ends_on_stall = ends_on_stall
+        # Its frames bypass the link's queue, whole and in order. The sender must bound their bytes.
+        self.has_priority = has_priority
 
 
 class Sender(Protocol):

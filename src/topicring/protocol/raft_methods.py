@@ -63,8 +63,10 @@ class VoterReport(msgspec.Struct, frozen=True, array_like=True):
     is_stalled: bool  # It has resumed from a stall, and has acted on nothing since.
 
 
-SEND_MESSAGE: Method[Envelope, None] = Method(10, Envelope, None)
-SEND_BULK_MESSAGE: Method[Envelope, None] = Method(11, Envelope, None, is_bulk=True)
+SEND_MESSAGE: Method[Envelope, None] = Method(10, Envelope, None, has_priority=True)
+SEND_BULK_MESSAGE: Method[Envelope, None] = Method(
+    11, Envelope, None, is_bulk=True, has_priority=True
+)
 FETCH_TRANSFER_PART: Method[TransferPartRequest, TransferPart] = Method(
     12, TransferPartRequest, TransferPart, is_bulk=True, is_background=True
 )
@@ -73,9 +75,9 @@ END_TRANSFER: Method[TransferPartRequest, None] = Method(18, TransferPartRequest
 # From a group and one of its members to the term and index of that member's last entry, and its
 # group time.
 POLL_VOTER: Method[tuple[GroupId, MemberId], tuple[int, int, float | None]] = Method(
-    96, tuple[GroupId, MemberId], tuple[int, int, float | None]
+    96, tuple[GroupId, MemberId], tuple[int, int, float | None], has_priority=True
 )
 # A member answers this even during its own `IdCheck`.
 GET_VOTER_REPORT: Method[tuple[GroupId, MemberId], VoterReport] = Method(
-    97, tuple[GroupId, MemberId], VoterReport
+    97, tuple[GroupId, MemberId], VoterReport, has_priority=True
 )

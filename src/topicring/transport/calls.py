@@ -33,9 +33,14 @@ class PendingCall(msgspec.Struct):
     callback: Callable[[Any, Any], None]
     argument: Any
     hold_duration: float = 0.0  # The handler may wait this long without being late.
-    owner: CallOwner | None = None  # The link that has sent the request.
+    on_sent: Callable[[], None] | None = None  # Called as the request leaves the link's queue.
+    owner: CallOwner | None = None  # The link that has queued or sent the request.
     has_failed: bool = False
     due_time: float = math.inf  # The deadline, or the time of the next probe if that is earlier.
+
+    def is_abandoned(self) -> bool:
+        """Return whether the caller has cancelled or failed the future of `Endpoint.call`."""
+        return self.callback is resolve_future and self.argument.done()
 
     def fail(self, error: TopicringError) -> None:
         """The callback runs later, so that it never runs within `start_call` or a link's close."""
@@ -72,11 +77,17 @@ class CallTable:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
         self._id_block_count = 0
+        self._last_queue_key = 0
 
     def reserve_call_ids(self) -> int:
         """Return a multiple of IDS_PER_LINK. The ids that follow it belong to one link."""
         self._id_block_count += 1
         return self._id_block_count * IDS_PER_LINK % (1 << 64)
+
+    def reserve_queue_key(self) -> int:
+        """Return a negative number, which stands for a call's id until its request is sent."""
+        self._last_queue_key -= 1
+        return self._last_queue_key
 
     def add_call(self, call_id: int, call: PendingCall, now: float) -> None:
         self.calls[call_id] = call

@@ -31,7 +31,9 @@ encode_body = msgspec.msgpack.Encoder().encode
 
 
 class Origin(Sender, Protocol):
-    def send_reply(self, kind: int, call_id: int, body: bytes) -> None: ...
+    def send_reply(
+        self, kind: int, call_id: int, body: bytes, has_priority: bool = False
+    ) -> None: ...
 
 
 @dataclass(slots=True)
@@ -39,6 +41,7 @@ class _Registration:
     method: Method[Any, Any]
     decode_request: Callable[[Body], Any]
     handler: Callable[[Any, Sender], Any]
+    has_priority: bool
     # The type of the last result that was no awaitable. Comparing it is cheaper than `hasattr`.
     reply_type: type = NoneType
     running: dict[asyncio.Future[Any], None] = field(default_factory=dict)
@@ -54,7 +57,9 @@ class Dispatcher:
     ) -> None:
         if method.number in self._registrations:
             raise ValueError(f"method {method.number} already has a handler")
-        self._registrations[method.number] = _Registration(method, method.decode_request, handler)
+        self._registrations[method.number] = _Registration(
+            method, method.decode_request, handler, method.has_priority
+        )
 
     def get_method(self, number: int) -> Method[Any, Any] | None:
         registration = self._registrations.get(number)
@@ -99,7 +104,7 @@ class Dispatcher:
                     return
                 registration.reply_type = type(result)
             if call_id is not None:
-                origin.send_reply(REPLY, call_id, encode_body(result))
+                origin.send_reply(REPLY, call_id, encode_body(result), registration.has_priority)
         except Exception as error:
             self._send_error(origin, call_id, error)
 
@@ -120,7 +125,7 @@ class Dispatcher:
         try:
             result = future.result()
             if call_id is not None:
-                origin.send_reply(REPLY, call_id, encode_body(result))
+                origin.send_reply(REPLY, call_id, encode_body(result), registration.has_priority)
         except asyncio.CancelledError:
             self._send_error(origin, call_id, TopicringError("the handler was cancelled"))
         except Exception as error:

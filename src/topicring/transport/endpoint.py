@@ -1,7 +1,7 @@
 """A peer's interface to the other peers: typed calls, one-way messages and link health."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from typing import Any, TypeVar, cast
 
 from topicring.model.errors import TopicringError
@@ -80,15 +80,18 @@ class Endpoint:
         request: Request,
         timeout: float,
         hold_duration: float = 0.0,
+        on_sent: Callable[[], None] | None = None,
     ) -> asyncio.Future[Reply]:
         """Run the handler at `peer` at most once.
 
         The future may be cancelled or abandoned. It fails with the handler's error, with
         `NotSentError` or with `NoReplyError`. Its link is not probed for the first `hold_duration`.
+        A request that is still queued when the future ends is dropped. `on_sent` is called when
+        the request leaves this peer's queue, possibly before this method returns.
         """
         future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
         call = PendingCall(
-            method, self._get_time() + timeout, resolve_future, future, hold_duration
+            method, self._get_time() + timeout, resolve_future, future, hold_duration, on_sent
         )
         self._send_request(peer, method, request, call)
         return future
@@ -149,6 +152,15 @@ class Endpoint:
         link = self.get_link(peer.name)
         is_full = link is not None and link.get_queued_bytes() > BACKLOG_BYTES
         return is_full and not self.is_suspected(peer)
+
+    def get_send_delay(self, peer: PeerInfo, byte_count: int = 0) -> float:
+        """Return how long the frames ahead of a body of `byte_count` for `peer` have waited."""
+        link = self.get_link(peer.name) if self._pool.backlogged_links else None
+        return 0.0 if link is None else link.get_send_delay(byte_count)
+
+    def get_backlogged_links(self) -> Collection[Link]:
+        """Return a live view of the links that have a queue. It is empty while all keep up."""
+        return self._pool.backlogged_links.keys()
 
     def count_delivered_bytes(self) -> int:
         """Return the acknowledged bytes of all open links to other hosts. Each costs an ioctl."""

@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from topicring.model.errors import TopicringError
+from topicring.model.errors import OverloadedError, TopicringError
 from topicring.model.ring import PeerInfo
 from topicring.protocol.method import (
     CallError,
@@ -29,6 +29,8 @@ from topicring.transport.pool import LinkPool
 MAX_RELAY_COUNT = 2
 # A relay gives up first, so that the sender does not suspect it for the silence of the target.
 RELAYED_TIMEOUT_FRACTION = 0.9
+# A relay refuses a call if the frames ahead of it have waited for this share of its timeout.
+MAX_QUEUED_TIMEOUT_FRACTION = 0.25
 
 
 class Forward(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
@@ -70,7 +72,11 @@ class Forwarder:
         if call is not None:
             timeout = RELAYED_TIMEOUT_FRACTION * (call.deadline - pool.runtime.get_time())
             call = PendingCall(
-                method, call.deadline, self._finish_call, (target.name, relay.name, call)
+                method,
+                call.deadline,
+                self._finish_call,
+                (target.name, relay.name, call),
+                on_sent=call.on_sent,
             )
         forward = Forward(target, method.number, body, timeout, relay_count + 1)
         self.forwarded_count += 1
@@ -93,12 +99,18 @@ class Forwarder:
             check_sender(sender)
         pool, target = self._pool, forward.target
         method, future, call = self._get_raw_method(forward.method_number), None, None
+        link = pool.get_link(target.name)
         if forward.timeout is not None:
+            delay = link.get_send_delay(len(forward.body)) if link else 0.0
+            if delay > MAX_QUEUED_TIMEOUT_FRACTION * max(forward.timeout, 0.0):
+                raise OverloadedError(
+                    f"the link from the relay {pool.local.name} to {target.name} has a queue of "
+                    f"{delay:.1f} s"
+                )
             future = asyncio.get_running_loop().create_future()
             call = PendingCall(
                 method, pool.runtime.get_time() + forward.timeout, _finish_relay, future
             )
-        link = pool.get_link(target.name)
         if link is None and self.forward_request(
             target, method, forward.body, call, forward.relay_count
         ):

@@ -29,6 +29,10 @@ PING: Final = 5  # A sequence number.
 PONG: Final = 6  # The ping's sequence number.
 RING: Final = 7  # The ring id that the sender has adopted since its hello.
 FINISH: Final = 8  # The sender has no pending call on the link, and will start none.
+# From protocol version 7 on.
+FRAGMENT: Final = 9  # Which frame, and the offset in its body. See fragments.py.
+LAST_FRAGMENT: Final = 10  # The same.
+EXPIRE: Final = 11  # The id of a call that has timed out, so that its reply is not sent.
 
 
 class ProtocolError(Exception):

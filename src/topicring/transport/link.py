@@ -2,6 +2,9 @@
 
 So that no call fails, the side that retires a link stops calling and sends FINISH. The other side
 then stops calling too, and closes the connection once its own pending calls have ended.
+
+Control frames and those of methods with priority go straight to the connection. The others wait in
+a `SendQueue` while it has a backlog, and are dropped there if their call expires.
 """
 
 import asyncio
@@ -12,7 +15,8 @@ from typing import Any, Protocol
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo, RingId
-from topicring.protocol.method import Method, NoReplyError
+from topicring.model.versions import PROTOCOL_VERSION_7
+from topicring.protocol.method import Method, NoReplyError, NotSentError
 from topicring.runtime.environment import Runtime
 from topicring.runtime.overload import MAX_LAG_LEVEL, OverloadMonitor
 from topicring.transport import frames
@@ -24,10 +28,13 @@ from topicring.transport.calls import (
     resolve_future,
 )
 from topicring.transport.dispatch import Body, Dispatcher
+from topicring.transport.fragments import FragmentAssembler, build_fragment_header
 from topicring.transport.frames import (
     ERROR,
+    FRAGMENT,
     HEADER,
     HEADER_BYTES,
+    LAST_FRAGMENT,
     MAX_BODY_BYTES,
     MESSAGE,
     REPLY,
@@ -37,6 +44,7 @@ from topicring.transport.frames import (
 )
 from topicring.transport.health import PeerHealth
 from topicring.transport.network import Connection
+from topicring.transport.send_queue import MAX_SMALL_BYTES, QueuedFrame, SendQueue
 
 logger = logging.getLogger(__name__)
 
@@ -65,6 +73,7 @@ class LinkOwner(Protocol):
     dispatcher: Dispatcher
     overload: OverloadMonitor
     on_link_blocked: Callable[[PeerInfo], None]
+    backlogged_links: dict["Link", None]
 
     def check_ring_id(self, link: "Link") -> None: ...
 
@@ -77,6 +86,7 @@ class Link:
 
     # Each link is cold when it is used, and slots keep its state in one allocation.
     __slots__ = (
+        "_assembler",
         "_call_table",
         "_connection",
         "_dispatcher",
@@ -93,6 +103,7 @@ class Link:
         "_ping_sequence",
         "_ping_waiters",
         "_probe_timer",
+        "_queue",
         "_remote_host",
         "_silence",
         "_unanswered_count",
@@ -132,6 +143,8 @@ class Link:
         self._remote_host = None if peer.host == owner.local.host else peer.host
         self._overload.has_remote_peers |= self._remote_host is not None
         self._connection = connection
+        self._queue: SendQueue | None = None  # Only while the connection has a backlog.
+        self._assembler: FragmentAssembler | None = None
         self.health = health
         self._get_time = owner.runtime.get_time
         self._last_call_id = owner.call_table.reserve_call_ids()
@@ -142,7 +155,7 @@ class Link:
         self._unanswered_count = 0  # Frames that expect traffic, since the last received frame.
         self._unanswered_since = 0.0
         self._late_since = -math.inf  # The value of `_unanswered_since` at the last `mark_late`.
-        self._partial_frame = 0, 0.0  # The bytes that `is_receiving` found missing, and since when.
+        self._partial_frame = (0, 0), 0.0  # The last state that `is_receiving` saw, and since when.
         self._ping_sequence = 0
         self._ping_sent_at: float | None = None  # Of the last ping, while it is unanswered.
         self._probe_timer: asyncio.TimerHandle | None = None
@@ -163,13 +176,24 @@ class Link:
 
     def is_receiving(self) -> bool:
         """Return whether a frame has arrived in part, and is not known to have stalled."""
-        missing_bytes, now = self._connection.get_missing_bytes(), self._get_time()
-        if missing_bytes != self._partial_frame[0]:
-            self._partial_frame = missing_bytes, now
-        return missing_bytes > 0 and now < self._partial_frame[1] + OVERDUE_AFTER
+        assembled_bytes, now = (
+            self._assembler.byte_count if self._assembler else 0,
+            self._get_time(),
+        )
+        state = self._connection.get_missing_bytes(), assembled_bytes
+        if state != self._partial_frame[0]:
+            self._partial_frame = state, now
+        return any(state) and now < self._partial_frame[1] + OVERDUE_AFTER
+
+    def has_backlog(self) -> bool:
+        return self._connection.has_backlog
 
     def get_queued_bytes(self) -> int:
-        return self._connection.get_queued_bytes()
+        return self._connection.get_queued_bytes() + (self._queue.byte_count if self._queue else 0)
+
+    def get_send_delay(self, byte_count: int = 0) -> float:
+        """Return how long the frames ahead of a body of `byte_count` have waited in the queue."""
+        return self._queue.get_delay(byte_count, self._get_time()) if self._queue else 0.0
 
     def count_delivered_bytes(self) -> int:
         """Return the bytes that the remote host has acknowledged."""
@@ -178,12 +202,20 @@ class Link:
     def send_request(self, method: Method[Any, Any], body: bytes, call: PendingCall | None) -> None:
         """Start `call`, or send a one-way message if it is None."""
         connection, get_time = self._connection, self._get_time
-        may_refuse = connection.has_backlog or self._silence or self.pending_count
-        if may_refuse and (reason := self._find_refusal(call)):
+        must_queue = connection.has_backlog or self._queue is not None
+        may_refuse = must_queue or self._silence or self.pending_count
+        if may_refuse and (reason := self._find_refusal(method, call)):
             refuse_request(call, reason)
             return
         now = self.used_at = get_time()
-        if call is None:
+        if (must_queue or len(body) > MAX_SMALL_BYTES) and not method.has_priority:
+            key, kind = self._call_table.reserve_queue_key(), MESSAGE if call is None else REQUEST
+            if call is not None:
+                self.pending_count += 1
+                call.owner = self
+                self._call_table.add_call(key, call, now)
+            self._enqueue_frame(QueuedFrame(key, kind, method.number, body, call, now))
+        elif call is None:
             connection.send_frame(_pack_header(MESSAGE, method.number, 0) + body)
         else:
             call_id = self._last_call_id = self._last_call_id + 1
@@ -191,6 +223,8 @@ class Link:
             call.owner = self
             self._call_table.add_call(call_id, call, now)
             connection.send_frame(_pack_header(REQUEST, method.number, call_id) + body)
+            if call.on_sent is not None:
+                call.on_sent()
         if not self._unanswered_count:
             self._unanswered_count, self._unanswered_since = 1, now
             return
@@ -201,17 +235,25 @@ class Link:
         ):
             self.start_probe()
 
-    def send_reply(self, kind: int, call_id: int, body: bytes) -> None:
+    def send_reply(self, kind: int, call_id: int, body: bytes, has_priority: bool = False) -> None:
         if len(body) > MAX_BODY_BYTES:
             message = f"the reply has {len(body)} bytes; the limit is {MAX_BODY_BYTES}"
             kind, body = ERROR, self._dispatcher.encode_error(TopicringError(message))
         connection = self._connection
-        # Requests stop at half of this limit, so they cannot starve replies.
-        if not connection.has_backlog or connection.get_queued_bytes() <= 2 * MAX_QUEUED_BYTES:
+        must_queue = connection.has_backlog or self._queue is not None
+        # The receiver of a copy bounds its bytes, and a queue would leave gaps between its parts.
+        may_queue = not (has_priority or self.is_bulk)
+        if must_queue:
+            queued_bytes = self.get_queued_bytes() if may_queue else connection.get_queued_bytes()
+            if queued_bytes > 2 * MAX_QUEUED_BYTES:  # Requests stop at half, so replies go on.
+                return
+        if may_queue and (must_queue or len(body) > MAX_SMALL_BYTES):
+            self._enqueue_frame(QueuedFrame(call_id, kind, 0, body, None, self._get_time()))
+        else:
             connection.send_frame(_pack_header(kind, self._overload.reported_level, call_id) + body)
 
     def send_control(self, kind: int, argument: int = 0) -> None:
-        self.send_reply(kind, argument, b"")
+        self.send_reply(kind, argument, b"", has_priority=True)
 
     def handle_frame(self, frame: Body) -> None:
         if self.is_closed:
@@ -240,6 +282,12 @@ class Link:
             elif kind == MESSAGE:
                 self.used_at = get_time()
                 self._dispatcher.handle_request(self, number, None, frame[HEADER_BYTES:])
+            elif kind in (FRAGMENT, LAST_FRAGMENT):
+                assembler = self._assembler = self._assembler or FragmentAssembler()
+                if whole_frame := assembler.add_fragment(
+                    kind, argument, memoryview(frame)[HEADER_BYTES:]
+                ):
+                    self.handle_frame(memoryview(whole_frame))
             elif kind == frames.PONG:
                 self._handle_pong(argument, get_time())
             else:
@@ -257,6 +305,8 @@ class Link:
     def expire_call(self, call_id: int) -> None:
         self.health.record_failure(self._get_time())
         self.start_probe()
+        if call_id > 0 and not self.is_bulk and self.peer.version >= PROTOCOL_VERSION_7:
+            self.send_control(frames.EXPIRE, call_id)
         self._fail_call(call_id, "the call timed out")
 
     def start_probe(self) -> None:
@@ -296,17 +346,83 @@ class Link:
             return
         self.is_closed = self.is_withdrawn = True
         self._stop_probe()
+        for frame in self._queue.list_small_frames() if self._queue else ():
+            if frame.call is None:  # As if the connection had held it, which sends what it has.
+                self._connection.send_frame(self._build_header(frame) + frame.body)
+        self._discard_queue()
+        self._assembler = None
         self._connection.close()
         self._owner.withdraw_link(self)
         self._resolve_pings(self._ping_sequence, is_answered=False)
         for call_id in self._get_pending_calls():
             self._fail_call(call_id, reason)
 
-    def _find_refusal(self, call: PendingCall | None) -> str | None:
-        connection = self._connection
-        if (connection.has_backlog and connection.get_queued_bytes() > MAX_QUEUED_BYTES) or (
-            call is not None and self.pending_count >= MAX_PENDING_CALLS
-        ):
+    def _enqueue_frame(self, frame: QueuedFrame) -> None:
+        if self.is_closed:
+            return
+        if self._queue is not None:
+            self._queue.add_frame(frame)
+            return
+        self._queue = SendQueue()
+        self._queue.add_frame(frame)
+        self._owner.backlogged_links[self] = None
+        self._send_queued_frames()
+
+    def _send_queued_frames(self) -> None:
+        if (queue := self._queue) is None:
+            return
+        while frame := queue.get_next_frame():
+            if self._connection.has_backlog:
+                self._connection.on_drain = self._send_queued_frames
+                return
+            if frame.call is not None and frame.call.is_abandoned():
+                self._fail_call(frame.key, "the caller has stopped waiting")
+                if self.is_closed:
+                    return
+            else:
+                self._send_next_part(queue, frame)
+        self._discard_queue()
+
+    def _send_next_part(self, queue: SendQueue, frame: QueuedFrame) -> None:
+        connection, offset = self._connection, frame.sent_bytes
+        part = memoryview(frame.body)[offset:]
+        may_split = not self.is_bulk and self.peer.version >= PROTOCOL_VERSION_7
+        if may_split and len(part) > max(connection.max_unsent_bytes, MAX_SMALL_BYTES):
+            part = part[: connection.max_unsent_bytes]
+            queue.record_sent_bytes(frame, len(part))
+            frame.sent_bytes += len(part)
+            connection.send_frame(build_fragment_header(FRAGMENT, frame.key, offset) + part)
+            return
+        queue.record_sent_bytes(frame, HEADER_BYTES + len(part))
+        queue.remove_frame(frame.key)
+        prefix = build_fragment_header(LAST_FRAGMENT, frame.key, offset) if offset else b""
+        if (call := frame.call) is not None:
+            # Ids follow the order on the wire, or the receiver would take a late one for a replay.
+            self._last_call_id += 1
+            self._call_table.calls[self._last_call_id] = self._call_table.calls.pop(frame.key)
+        connection.send_frame(prefix + self._build_header(frame) + part)
+        if call is not None and call.on_sent is not None:
+            call.on_sent()
+
+    def _build_header(self, frame: QueuedFrame) -> bytes:
+        if frame.key >= 0:
+            return _pack_header(frame.kind, self._overload.reported_level, frame.key)
+        call_id = 0 if frame.call is None else self._last_call_id
+        return _pack_header(frame.kind, frame.method_number, call_id)
+
+    def _abandon_fragments(self, frame: QueuedFrame | None) -> None:
+        """Have the receiver free what it has of `frame`, which has left the queue unfinished."""
+        if frame is not None and frame.sent_bytes:
+            self.send_control(FRAGMENT)
+
+    def _discard_queue(self) -> None:
+        self._queue = None
+        self._owner.backlogged_links.pop(self, None)
+
+    def _find_refusal(self, method: Method[Any, Any], call: PendingCall | None) -> str | None:
+        holder = self._connection if method.has_priority else self
+        is_full = self._connection.has_backlog and holder.get_queued_bytes() > MAX_QUEUED_BYTES
+        if is_full or (call is not None and self.pending_count >= MAX_PENDING_CALLS):
             return f"the queue for {self.peer.name} is full"
         if self._silence >= STALLED_AFTER and call is not None and call.method.ends_on_stall:
             return f"the link to {self.peer.name} is stalled"
@@ -381,11 +497,20 @@ class Link:
             self._has_remote_finished = True
             if not self.pending_count:
                 self.close("the link was idle")
+        elif kind == frames.EXPIRE:
+            if self._queue is not None:
+                self._abandon_fragments(self._queue.expire_reply(argument))
         elif kind != frames.HELLO:
             raise ProtocolError(f"unknown frame kind {kind}")
 
     def _fail_call(self, call_id: int, reason: str) -> None:
-        error = NoReplyError(f"no reply from {self.peer.name}: {reason}")
+        error: TopicringError = NoReplyError(f"no reply from {self.peer.name}: {reason}")
+        if call_id < 0:
+            error = NotSentError(
+                f"the request did not leave the queue for {self.peer.name}: {reason}"
+            )
+            if self._queue is not None:
+                self._abandon_fragments(self._queue.remove_frame(call_id))
         self._call_table.calls[call_id].fail(error)
         self._remove_call(call_id)
 

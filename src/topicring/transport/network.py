@@ -14,6 +14,8 @@ class InvalidCertificateError(OSError):
 
 
 class Connection(Protocol):
+    on_drain: Callable[[], None] | None  # Called once, after `has_backlog` has become False.
+
     @property
     def remote_name(self) -> str:
         """The name in the other side's certificate, which its workers share."""
@@ -24,7 +26,11 @@ class Connection(Protocol):
 
     @property
     def has_backlog(self) -> bool:
-        """False only while few bytes are queued. Cheaper to read than `get_queued_bytes`."""
+        """Whether more than `max_unsent_bytes` wait for transmission, in the kernel too."""
+
+    @property
+    def max_unsent_bytes(self) -> int:
+        """About what the connection transmits in 50 ms."""
 
     def set_receiver(self, receiver: "Receiver") -> None:
         """Replace the receiver, from the next frame on."""

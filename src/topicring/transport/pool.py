@@ -16,7 +16,7 @@ from topicring.runtime.tasks import TaskSet
 from topicring.transport.calls import CallTable, PendingCall, refuse_request
 from topicring.transport.channel import Channel
 from topicring.transport.dispatch import Dispatcher
-from topicring.transport.frames import RING
+from topicring.transport.frames import MAX_FRAME_BYTES, RING
 from topicring.transport.health import PeerHealth
 from topicring.transport.hello import Hello, IncompatiblePeerError, Negotiation, Negotiator, Purpose
 from topicring.transport.link import Link
@@ -60,6 +60,8 @@ class _LoopbackConnection:
     """Delivers a peer's frames to itself, so that local calls take the same path as remote ones."""
 
     has_backlog = False
+    max_unsent_bytes = MAX_FRAME_BYTES
+    on_drain: Callable[[], None] | None = None
     _receiver: Receiver
 
     def __init__(self, name: str) -> None:
@@ -104,6 +106,7 @@ class LinkPool:
         self.pinned_names: set[str] = set()
         self.find_relay: Router = lambda *_: None
         self.link_count = 0
+        self.backlogged_links: dict[Link, None] = {}  # Those with a queue.
         self.on_link_lost: Callable[[], None] = lambda: None  # For pinned links.
         self.on_link_blocked: Callable[[PeerInfo], None] = lambda _: None
         self.tasks = TaskSet()

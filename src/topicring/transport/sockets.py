@@ -21,6 +21,7 @@ CONNECTION_ATTEMPT_DELAY = 0.25
 # The host lacks the address or its family, as for `localhost` with IPv6 disabled.
 _UNUSABLE_ADDRESS_ERRORS = (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
 _COUNT = struct.Struct("i")
+_SIOCOUTQNSD = 0x894B  # Like TIOCOUTQ, but without the bytes in flight.
 
 
 def limit_connection_count(max_count: int, descriptor_share: float) -> int:
@@ -82,10 +83,19 @@ async def open_tunnel(proxy: Proxy, address: str, resolver: Resolver) -> socket.
 
 def count_unacknowledged_bytes(transport: asyncio.Transport) -> int:
     """Return the bytes that the transport and the kernel hold for the other host."""
+    return _count_held_bytes(transport, termios.TIOCOUTQ)
+
+
+def count_unsent_bytes(transport: asyncio.Transport) -> int:
+    """Return those of the unacknowledged bytes that have not been transmitted yet."""
+    return _count_held_bytes(transport, _SIOCOUTQNSD)
+
+
+def _count_held_bytes(transport: asyncio.Transport, request: int) -> int:
     if transport.is_closing():
         return 0
     descriptor = transport.get_extra_info("socket").fileno()
-    (kernel_count,) = _COUNT.unpack(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(_COUNT.size)))
+    (kernel_count,) = _COUNT.unpack(fcntl.ioctl(descriptor, request, bytes(_COUNT.size)))
     return transport.get_write_buffer_size() + int(kernel_count)
 
 

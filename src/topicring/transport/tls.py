@@ -21,6 +21,11 @@ from topicring.runtime.environment import SystemRuntime
 from topicring.runtime.proxies import ProxySettings
 from topicring.runtime.tasks import TaskSet
 from topicring.transport.address import parse_address
+from topicring.transport.backlog import (
+    INITIAL_UNSENT_BYTES,
+    adapt_unsent_limit,
+    compute_poll_interval,
+)
 from topicring.transport.frames import LENGTH, LENGTH_BYTES, FrameReader, ProtocolError
 from topicring.transport.network import (
     KEEPALIVE_IDLE,
@@ -35,6 +40,7 @@ from topicring.transport.sockets import (
     bind_sockets,
     connect_socket,
     count_unacknowledged_bytes,
+    count_unsent_bytes,
     is_ip_address,
     limit_connection_count,
     open_tunnel,
@@ -211,6 +217,7 @@ class _TlsConnection(TlsStream):
     # Each connection is cold when its frame arrives, and slots keep its state in one allocation.
     __slots__ = (
         "__weakref__",
+        "_check_offset",
         "_close_timer",
         "_coalesce_until",
         "_coalesced",
@@ -225,6 +232,8 @@ class _TlsConnection(TlsStream):
         "_sent_bytes",
         "_traffic",
         "has_backlog",
+        "max_unsent_bytes",
+        "on_drain",
         "remote_institution",
         "remote_name",
     )
@@ -242,6 +251,9 @@ class _TlsConnection(TlsStream):
         super().__init__(context, outcome is None, server_name)
         self.remote_name = self.remote_institution = ""
         self.has_backlog = False
+        self.max_unsent_bytes = INITIAL_UNSENT_BYTES
+        self.on_drain: Callable[[], None] | None = None
+        self._check_offset = INITIAL_UNSENT_BYTES  # No backlog is possible up to these sent bytes.
         self._pacer = pacer
         self._traffic = traffic
         self._create_receiver = create_receiver
@@ -270,6 +282,8 @@ class _TlsConnection(TlsStream):
             self._transport.write(record := self._outgoing.read())
             self._sent_bytes += len(record)
             self._traffic.sent_bytes += len(record)
+            if self._sent_bytes > self._check_offset:
+                self._check_backlog()
         self._coalesce_until = now + COALESCING_WINDOW
 
     def get_queued_bytes(self) -> int:
@@ -296,7 +310,7 @@ class _TlsConnection(TlsStream):
         if self._receiver is not None:
             loop.call_soon(self._receiver.handle_close)
         # Break the reference cycles, so that OpenSSL's memory is freed without a collection.
-        self._receiver = self._reader = None
+        self._receiver = self._reader = self.on_drain = None
 
     def reset(self) -> None:
         if not self._transport.is_closing():
@@ -321,12 +335,6 @@ class _TlsConnection(TlsStream):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close()
-
-    def pause_writing(self) -> None:
-        self.has_backlog = True
-
-    def resume_writing(self) -> None:
-        self.has_backlog = False
 
     def data_received(self, data: Buffer) -> None:
         if self._reader is None:
@@ -385,6 +393,39 @@ class _TlsConnection(TlsStream):
     def _write_frames(self, data: Buffer) -> None:
         self._sent_bytes += (byte_count := self._write_records(data))
         self._traffic.sent_bytes += byte_count
+        if self._sent_bytes > self._check_offset:
+            self._check_backlog()
+
+    def _check_backlog(self) -> None:
+        if self.has_backlog:
+            return
+        transmitted_bytes = self._sent_bytes - count_unsent_bytes(self._transport)
+        self._check_offset = transmitted_bytes + self.max_unsent_bytes
+        if self._sent_bytes > self._check_offset:
+            self.has_backlog = True
+            self._schedule_poll(_get_time(), transmitted_bytes)
+
+    def _schedule_poll(self, start_time: float, start_offset: int) -> None:
+        delay = compute_poll_interval(_get_time() - start_time)
+        asyncio.get_running_loop().call_later(delay, self._poll_backlog, start_time, start_offset)
+
+    def _poll_backlog(self, start_time: float, start_offset: int) -> None:
+        """`start_offset` bytes had been transmitted when the backlog began at `start_time`."""
+        if self._transport.is_closing():
+            return
+        unsent_bytes = count_unsent_bytes(self._transport)
+        if unsent_bytes > self.max_unsent_bytes // 2:
+            self._schedule_poll(start_time, start_offset)
+            return
+        offset, duration = self._sent_bytes - unsent_bytes, _get_time() - start_time
+        self.max_unsent_bytes = adapt_unsent_limit(
+            self.max_unsent_bytes, offset - start_offset, duration, is_empty=not unsent_bytes
+        )
+        self._check_offset = offset + self.max_unsent_bytes
+        self.has_backlog = False
+        on_drain, self.on_drain = self.on_drain, None
+        if on_drain is not None:
+            on_drain()
 
     def _receive_handshake_data(self, data: Buffer) -> None:
         if self._incoming.pending + len(data) > MAX_HANDSHAKE_BYTES:

@@ -3,6 +3,7 @@
 import collections
 
 from tests.support.simulation.interface import HEALTHY_INTERFACE
+from topicring.transport.backlog import MAX_UNSENT_BYTES, MIN_UNSENT_BYTES, TARGET_DURATION
 
 _SOCKET_BUFFER_BYTES = 1 << 20
 _PACKET_OVERHEAD_BYTES = 90  # IP, TCP and TLS headers.
@@ -30,6 +31,7 @@ class SimulatedConnection:
         "_shaped",
         "_transmitted_bytes",
         "_unread_bytes",
+        "on_drain",
         "remote_institution",
         "remote_name",
         "shaped_byte_count",
@@ -42,7 +44,7 @@ class SimulatedConnection:
         self._process = network.process
         self._fabric = network.fabric
         self._delay = self._fabric.get_delay(network.process.host, remote_network.process.host)
-        self._remote = self._receiver = None
+        self._remote = self._receiver = self.on_drain = None
         self._is_closed = self._is_black_hole = self._has_sent = False
         self._arrival_time = 0.0  # Of the last event sent; later ones never arrive before it.
         self._unread_bytes = self._sent_bytes = self._acknowledged_bytes = 0
@@ -62,7 +64,15 @@ class SimulatedConnection:
 
     @property
     def has_backlog(self):
+        if self._shaped is not None and self.shaped_byte_count > self.max_unsent_bytes:
+            return True
         return self._unread_bytes > _SOCKET_BUFFER_BYTES
+
+    @property
+    def max_unsent_bytes(self):
+        shapers = self._process.host.interface.uplink, self._remote._process.host.interface.downlink
+        limits = [shaper.get_share() * TARGET_DURATION for shaper in shapers if shaper]
+        return int(max(MIN_UNSENT_BYTES, min([MAX_UNSENT_BYTES, *limits])))
 
     def set_receiver(self, receiver):
         self._receiver = receiver
@@ -161,7 +171,14 @@ class SimulatedConnection:
             self._propagate_event(0, self._remote._close_locally)
         if not shaped:
             self._shaped, self.shaped_byte_count, self._transmitted_bytes = None, 0, 0
+        self._check_drain()
         return bool(shaped)
+
+    def _check_drain(self):
+        if self.on_drain is not None and not self.has_backlog:
+            on_drain, self.on_drain = self.on_drain, None
+            scheduler = self._fabric.scheduler
+            scheduler.deliver_at(scheduler.now, self._process, on_drain)
 
     def _schedule_delivery(self, size, callback, *args):
         """Call `callback` at the remote end, in stream order, once `size` bytes have arrived."""
@@ -248,6 +265,8 @@ class SimulatedConnection:
 
     def _receive_frame(self, frame):
         self._remote._unread_bytes -= len(frame)
+        if self._remote.on_drain is not None:
+            self._remote._check_drain()
         if not self._is_closed:
             self._fabric.scheduler.trace.update(frame)
             if processor := self._process.processor:

@@ -21,6 +21,10 @@ class Shaper:
         if len(self._connections) == 1:
             self._start_quantum()
 
+    def get_share(self):
+        """Return the bytes a second that each busy connection gets."""
+        return self.bytes_per_second / max(len(self._connections), 1)
+
     def _start_quantum(self):
         quantum = max(_QUANTUM_BYTES, self.bytes_per_second // 200)
         size = min(quantum, self._connections[0].shaped_byte_count)

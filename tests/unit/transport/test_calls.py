@@ -171,7 +171,8 @@ async def test_send_queue_is_bounded(fabric, a, b):
     b.process.pause()
     calls = [a.call(b, ECHO, bytes(12 << 20)) for _ in range(4)]
     errors = await asyncio.gather(*calls, return_exceptions=True)
-    assert list(map(type, errors)) == [NoReplyError] * 3 + [NotSentError]
+    assert list(map(type, errors)) == [NotSentError] * 4
+    assert ["is full" in str(error) for error in errors] == [False] * 3 + [True]
 
 
 @simulate

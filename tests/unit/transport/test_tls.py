@@ -13,15 +13,16 @@ import pytest
 import uvloop
 
 from tests.support.http_proxy import HttpProxy
-from tests.support.transport import ECHO, MANIFEST, NOTIFY, SLEEP, register_methods
+from tests.support.transport import ECHO, MANIFEST, NOTIFY, PRIORITY_ECHO, SLEEP, register_methods
 from topicring.cli.peer_connection import open_endpoint as open_command_endpoint
 from topicring.model.ring import PeerInfo
 from topicring.protocol.method import CallError, NoReplyError, NotSentError
 from topicring.runtime.environment import SystemRuntime
 from topicring.transport.address import parse_address
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.frames import HEADER_BYTES, LENGTH, MAX_FRAME_BYTES
+from topicring.transport.frames import HEADER_BYTES, LENGTH, MAX_FRAME_BYTES, PROTOCOL_VERSION
 from topicring.transport.link import MAX_QUEUED_BYTES
+from topicring.transport.sockets import count_unsent_bytes
 from topicring.transport.tls import TlsNetwork
 from topicring.transport.tls_stream import RECORD_BYTES
 from topicring.trust.authority import Authority
@@ -32,7 +33,7 @@ async def open_endpoint(credentials):
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = f"127.0.0.1:{probe.getsockname()[1]}"
     contexts = credentials.create_server_context(), credentials.create_client_context()
-    local = PeerInfo(credentials.name, address, "host", "region")
+    local = PeerInfo(credentials.name, address, "host", "region", version=PROTOCOL_VERSION)
     endpoint = Endpoint(SystemRuntime(), TlsNetwork(address, *contexts), local, MANIFEST)
     endpoint.received = register_methods(endpoint)
     await endpoint.start()
@@ -89,8 +90,29 @@ async def test_failing_callback_is_reported_and_keeps_the_link(authority, a, b):
 async def test_coalesced_frames_keep_their_order(authority, a, b):
     rng = random.Random(1)
     requests = [rng.randbytes(rng.choice([1, 100, 5000, RECORD_BYTES + 1])) for _ in range(200)]
-    await asyncio.gather(*(a.call(b.local, ECHO, data, 30) for data in requests))
+    await asyncio.gather(*(a.call(b.local, PRIORITY_ECHO, data, 30) for data in requests))
     assert b.received == requests
+
+
+@use_real_endpoints
+async def test_fragmented_frames_arrive_whole(authority, a, b):
+    rng = random.Random(1)
+    requests = [rng.randbytes(int(2 ** rng.uniform(0, 21))) for _ in range(200)]
+    assert await asyncio.gather(*(a.call(b.local, ECHO, data, 30) for data in requests)) == requests
+
+
+@use_real_endpoints
+async def test_socket_accepts_little_that_it_cannot_transmit(authority, a, b):
+    await a.call(b.local, ECHO, b"", 30)
+    sender, receiver = a.get_link("b")._connection, b.get_link("a")._connection
+    receiver._transport.pause_reading()
+    large_call = a.call(b.local, ECHO, bytes(24 << 20), 30)
+    await asyncio.sleep(0.3)
+    assert count_unsent_bytes(sender._transport) <= 2 * sender.max_unsent_bytes + RECORD_BYTES
+    priority_call = a.call(b.local, PRIORITY_ECHO, b"heartbeat", 30)
+    receiver._transport.resume_reading()
+    await asyncio.gather(large_call, priority_call)
+    assert list(map(len, b.received)) == [0, 9, 24 << 20]
 
 
 @use_real_endpoints
