@@ -16,7 +16,7 @@ from tests.support.transport import (
 from topicring.model.manifest import Manifest
 from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.transport.channel import MAX_BACKOFF
-from topicring.transport.frames import FINISH
+from topicring.transport.frames import FINISH, MIN_PROTOCOL_VERSION
 from topicring.transport.hello import DuplicateNameError, IncompatiblePeerError
 from topicring.transport.link import Link
 from topicring.transport.pool import CONNECT_TIMEOUT, IDLE_TIMEOUT, SWEEP_INTERVAL
@@ -81,6 +81,7 @@ async def test_bulk_requests_take_the_link_for_calls_while_dials_fail(fabric, a,
 
 @simulate
 async def test_link_stays_open_while_a_large_frame_makes_progress(fabric, a, b):
+    b = await start_node(fabric, "old", version=MIN_PROTOCOL_VERSION)  # It gets no fragments.
     await a.call(b)
     fabric.update_interface(a.host, uplink=Shaper(fabric.scheduler, 50_000))
     call = a.call(b, request=bytes(1_000_000), timeout=30)
