@@ -208,7 +208,8 @@ class Link:
             refuse_request(call, reason)
             return
         now = self.used_at = get_time()
-        if (must_queue or len(body) > MAX_SMALL_BYTES) and not method.has_priority:
+        is_large = len(body) > MAX_SMALL_BYTES and len(body) > connection.max_unsent_bytes
+        if (must_queue or is_large) and not method.has_priority:
             key, kind = self._call_table.reserve_queue_key(), MESSAGE if call is None else REQUEST
             if call is not None:
                 self.pending_count += 1
@@ -225,6 +226,10 @@ class Link:
             connection.send_frame(_pack_header(REQUEST, method.number, call_id) + body)
             if call.on_sent is not None:
                 call.on_sent()
+        if method.has_priority and self._queue is not None:
+            # Appends can fill a link for ever, and must not starve the replies to their writes.
+            self._queue.credit_bytes += len(body)
+            self._send_queued_frames()
         if not self._unanswered_count:
             self._unanswered_count, self._unanswered_since = 1, now
             return
@@ -247,7 +252,8 @@ class Link:
             queued_bytes = self.get_queued_bytes() if may_queue else connection.get_queued_bytes()
             if queued_bytes > 2 * MAX_QUEUED_BYTES:  # Requests stop at half, so replies go on.
                 return
-        if may_queue and (must_queue or len(body) > MAX_SMALL_BYTES):
+        is_large = len(body) > MAX_SMALL_BYTES and len(body) > connection.max_unsent_bytes
+        if may_queue and (must_queue or is_large):
             self._enqueue_frame(QueuedFrame(call_id, kind, 0, body, None, self._get_time()))
         else:
             connection.send_frame(_pack_header(kind, self._overload.reported_level, call_id) + body)
@@ -371,29 +377,34 @@ class Link:
     def _send_queued_frames(self) -> None:
         if (queue := self._queue) is None:
             return
+        connection = self._connection
+        may_split = not self.is_bulk and self.peer.version >= PROTOCOL_VERSION_7
         while frame := queue.get_next_frame():
-            if self._connection.has_backlog:
-                self._connection.on_drain = self._send_queued_frames
-                return
             if frame.call is not None and frame.call.is_abandoned():
                 self._fail_call(frame.key, "the caller has stopped waiting")
                 if self.is_closed:
                     return
+                continue
+            part = memoryview(frame.body)[frame.sent_bytes :]
+            if may_split and len(part) > MAX_SMALL_BYTES:
+                part = part[: connection.max_unsent_bytes]
+            if not connection.has_backlog:
+                queue.credit_bytes = 0
+            elif len(part) <= queue.credit_bytes:
+                queue.credit_bytes -= len(part)
             else:
-                self._send_next_part(queue, frame)
+                connection.on_drain = self._send_queued_frames
+                return
+            self._send_part(queue, frame, part)
         self._discard_queue()
 
-    def _send_next_part(self, queue: SendQueue, frame: QueuedFrame) -> None:
+    def _send_part(self, queue: SendQueue, frame: QueuedFrame, part: memoryview) -> None:
         connection, offset = self._connection, frame.sent_bytes
-        part = memoryview(frame.body)[offset:]
-        may_split = not self.is_bulk and self.peer.version >= PROTOCOL_VERSION_7
-        if may_split and len(part) > max(connection.max_unsent_bytes, MAX_SMALL_BYTES):
-            part = part[: connection.max_unsent_bytes]
-            queue.record_sent_bytes(frame, len(part))
+        queue.record_sent_bytes(frame, HEADER_BYTES + len(part))
+        if offset + len(part) < len(frame.body):
             frame.sent_bytes += len(part)
             connection.send_frame(build_fragment_header(FRAGMENT, frame.key, offset) + part)
             return
-        queue.record_sent_bytes(frame, HEADER_BYTES + len(part))
         queue.remove_frame(frame.key)
         prefix = build_fragment_header(LAST_FRAGMENT, frame.key, offset) if offset else b""
         if (call := frame.call) is not None:

@@ -30,6 +30,7 @@ class SendQueue:
 
     def __init__(self) -> None:
         self.byte_count = 0
+        self.credit_bytes = 0  # May be sent despite the backlog, since as many have overtaken.
         self._small_frames: OrderedDict[int, QueuedFrame] = OrderedDict()
         self._large_frames: OrderedDict[int, QueuedFrame] = OrderedDict()
         self._small_lead_bytes = 0  # Small minus large bytes, sent while both kinds have waited.

@@ -23,6 +23,7 @@ from topicring.runtime.tasks import TaskSet
 from topicring.transport.address import parse_address
 from topicring.transport.backlog import (
     INITIAL_UNSENT_BYTES,
+    MAX_UNSENT_BYTES,
     adapt_unsent_limit,
     compute_poll_interval,
 )
@@ -394,12 +395,15 @@ class _TlsConnection(TlsStream):
         self._sent_bytes += (byte_count := self._write_records(data))
         self._traffic.sent_bytes += byte_count
         if self._sent_bytes > self._check_offset:
-            self._check_backlog()
+            self._check_backlog(byte_count)
 
-    def _check_backlog(self) -> None:
+    def _check_backlog(self, written_bytes: int = 0) -> None:
         if self.has_backlog:
             return
-        transmitted_bytes = self._sent_bytes - count_unsent_bytes(self._transport)
+        unsent_bytes = count_unsent_bytes(self._transport)
+        if written_bytes >= self.max_unsent_bytes and not unsent_bytes:  # A fast link took it all.
+            self.max_unsent_bytes = min(2 * self.max_unsent_bytes, MAX_UNSENT_BYTES)
+        transmitted_bytes = self._sent_bytes - unsent_bytes
         self._check_offset = transmitted_bytes + self.max_unsent_bytes
         if self._sent_bytes > self._check_offset:
             self.has_backlog = True

@@ -58,6 +58,23 @@ async def test_priority_frames_pass_queued_requests_and_replies_in_order(fabric,
 
 
 @simulate
+async def test_priority_frames_that_fill_the_link_do_not_starve_the_others(fabric, a, b):
+    await limit_uplink(fabric, a, b)
+
+    async def send_appends():
+        for _ in range(50):
+            await a.call(b, PRIORITY_ECHO, bytes(50_000), 5.0)
+
+    appends = asyncio.gather(*(send_appends() for _ in range(4)))
+    await asyncio.sleep(1)
+    await asyncio.gather(
+        b.call(a, ECHO, b"reply", 1.0), a.call(b, STORE, (bytes(200_000), 0.0), 1.0)
+    )
+    assert not appends.done()
+    await appends
+
+
+@simulate
 async def test_small_calls_pass_a_large_one_which_still_arrives(fabric, a, b):
     await limit_uplink(fabric, a, b)
     large_call = a.call(b, STORE, (bytes(2 << 20), 0.0), 5.0)
