@@ -128,7 +128,7 @@ class FakeEndpoint:
     def register(self, method, handler):
         """No peer calls the coordinator."""
 
-    def call(self, peer, method, request, timeout, hold_duration=0.0):
+    def call(self, peer, method, request, timeout, hold_duration=0.0, on_sent=None):
         loop, name = asyncio.get_running_loop(), peer.name
         future = loop.create_future()
         fault = self.scripts[name].pop(0) if self.scripts[name] else self.faults.get(name)
@@ -169,8 +169,8 @@ class FakeEndpoint:
     def report_late_call(self, name):
         """No call takes a relay."""
 
-    def has_backlog(self, peer):
-        return False
+    def get_backlogged_links(self):
+        return ()
 
     def get_link(self, name):
         return None if name in self.cold_names else FakeLink(self, name)

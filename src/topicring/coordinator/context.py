@@ -15,6 +15,7 @@ from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import GroupId, PeerInfo
 from topicring.protocol.membership_messages import CHECK_LINKS
+from topicring.replica.writes.admission import WriteAdmission
 from topicring.routing.breaker import BreakerTable
 from topicring.routing.hedging import HedgeDelay, RetryBudget
 from topicring.routing.replicas import ReplicaSelector
@@ -60,6 +61,7 @@ class CoordinatorContext:
         self.range_map = gossip.range_map
         self.breakers = BreakerTable(self.range_map)
         self.admission = Admission(runtime, endpoint.overload, self.breakers.is_isolated)
+        self.write_admission = WriteAdmission(endpoint, runtime.get_time)
         self.topology = Topology(endpoint, gossip, runtime.rng)
         self.read_policy = read_policy
         # The seconds by which the wall clock is ahead of those of this peer's group.

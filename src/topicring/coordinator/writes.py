@@ -37,7 +37,7 @@ from topicring.model.errors import (
     UnavailableError,
 )
 from topicring.model.keys import sort_unique_keys, split_keys
-from topicring.model.request_id import get_issue_time
+from topicring.model.request_id import REQUEST_ID_BYTES, get_issue_time
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.protocol.replica_messages import (
@@ -57,6 +57,7 @@ from topicring.protocol.replica_messages import (
     WriteRequest,
     WriteResult,
 )
+from topicring.replica.writes.admission import Flow, Turn, compute_max_wait
 from topicring.transport.calls import fail_future
 
 RowResult = RowOutcome | TopicringError
@@ -67,11 +68,11 @@ AbandonmentCheck = Callable[[], bool] | None
 
 MAX_CONCURRENT_CHUNKS = 16
 CHUNK_SPACING = 0.002  # Sending the first chunks in one loop iteration would delay queries.
-# A request with fewer rows is interactive, and is treated like a single write. No attempt of a bulk
-# request is repeated, which would multiply an overload, unless a link stalls or the leader changes.
+# A request with fewer rows and fewer bytes is interactive, and is treated like a single write. No
+# attempt of a bulk request is repeated, which would multiply an overload, unless a link stalls or
+# the leader changes.
 MIN_BULK_ROWS = 10
-# An attempt with this many rows waits until earlier ones have left this peer.
-MIN_LARGE_ROWS = 64
+MIN_BULK_BYTES = 32 << 10
 # For this many bytes, a link to the leader is dialed: a relay's link may be slow, and the handshake
 # costs less than the second transfer.
 MIN_DIRECT_BYTES = 128 << 10
@@ -81,7 +82,7 @@ DIAL_TIMEOUT = 1.0
 MAX_RELAYED_WRITES = 5
 RELAYED_WRITE_INTERVAL = 15.0
 LEADER_CHECK_INTERVAL = 0.5
-BACKLOG_POLL_INTERVAL = 0.005
+DIAL_POLL_INTERVAL = 0.005
 # A small write outlasts an election or a failed member's lease, and a repeat would add load.
 FIRST_ATTEMPT_TIMEOUT = 6.0
 SMALL_START_TIMEOUT = 2.0  # Its leader appends it within this time, or not at all.
@@ -141,7 +142,9 @@ async def register_rows(
         registration = Registration(request_id, batch.encode())
         write = _RoutedWrite(
             context,
+            request_id,
             [batch.key_data],
+            batch.byte_count,
             lambda _: registration,
             timeout,
             is_abandoned,
@@ -158,9 +161,16 @@ async def register_rows(
         return Registration(request_id, batch.take(order[rows.start : rows.stop]).encode())
 
     write = _RoutedWrite(
-        context, ascending, encode_rows, timeout, is_abandoned, full_timeout, token
+        context,
+        request_id,
+        ascending,
+        batch.byte_count // max(len(batch), 1),
+        encode_rows,
+        timeout,
+        is_abandoned,
+        full_timeout,
+        token,
     )
-    write.mean_row_bytes = batch.byte_count // max(len(batch), 1)
     # Members apply a merged entry request by request if one request has two parts in their range.
     route_cuts = [bisect_left(ascending, route.interval.end) for route in context.range_map.routes]
     cuts = batch.find_cuts(MAX_WRITE_BYTES, order, route_cuts)
@@ -189,7 +199,15 @@ async def delete_keys(
         return Deletion(request_id, key_data, publisher, cancels_registration)
 
     write = _RoutedWrite(
-        context, ascending, encode_rows, timeout, is_abandoned, full_timeout, token
+        context,
+        request_id,
+        ascending,
+        KEY_BYTES,
+        encode_rows,
+        timeout,
+        is_abandoned,
+        full_timeout,
+        token,
     )
     write.read_positions = read_positions
     write.is_ordered_by_issue_time = is_ordered_by_issue_time
@@ -228,7 +246,9 @@ class _RoutedWrite:
     def __init__(
         self,
         context: CoordinatorContext,
+        request_id: bytes,
         keys: list[bytes],
+        mean_row_bytes: int,
         encode_rows: Callable[[range], Registration | Deletion],
         timeout: float,
         is_abandoned: AbandonmentCheck,
@@ -242,15 +262,18 @@ class _RoutedWrite:
         self.encode_rows = encode_rows
         self.results: dict[bytes, RowResult] = {}
         self.read_positions: Mapping[bytes, LogPosition] | None = None
-        self.mean_row_bytes = KEY_BYTES
+        self.mean_row_bytes = mean_row_bytes
+        self.publisher = request_id[REQUEST_ID_BYTES:]
         self.is_ordered_by_issue_time = False
         self.withdrawn_keys: set[bytes] = set()
         self.full_timeout = full_timeout or timeout
         self.wall_deadline = _get_wall_time(context) + timeout
         self.deadline = context.runtime.get_time() + timeout
         self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, max(timeout, 0) / 4)
+        is_large = len(keys) > 1 and len(keys) * mean_row_bytes >= MIN_BULK_BYTES
+        self.is_bulk = is_large or len(keys) >= MIN_BULK_ROWS
         self.batching_period = (
-            _compute_bulk_batching_period(context, len(keys)) if len(keys) >= MIN_BULK_ROWS else 0.0
+            _compute_bulk_batching_period(context, len(keys)) if self.is_bulk else 0.0
         )
 
     async def run_registration(
@@ -343,16 +366,10 @@ class _SpanWrite:
                 self._failure = "no member of its group accepts a connection"
                 break
             elif self._awaits_dial(route.record.get_leader()):
-                await asyncio.sleep(BACKLOG_POLL_INTERVAL)
+                await asyncio.sleep(DIAL_POLL_INTERVAL)
                 continue
             elif peer := self._locator.choose_peer(route.record):
-                if len(self._rows) >= MIN_LARGE_ROWS and context.endpoint.has_backlog(peer):
-                    # On a slow link, heartbeats and queries would wait behind the whole queue.
-                    self._failure = f"earlier writes fill the link to {peer.name}"
-                    self._locator.record_redirect(peer, peer)
-                    await asyncio.sleep(BACKLOG_POLL_INTERVAL)
-                    continue
-                if await self._send_attempt(peer, route.record):
+                if await self._attempt_in_turn(peer, route.record):
                     return
                 if self._locator.is_group_down(route.record):
                     await self._wait_for_refresh()
@@ -373,7 +390,7 @@ class _SpanWrite:
     def _awaits_dial(self, leader: PeerInfo | None) -> bool:
         """Dial `leader` if the rows are too large for a relay. Return whether to wait for that."""
         endpoint = self._context.endpoint
-        is_large = len(self._rows) * self._write.mean_row_bytes >= MIN_DIRECT_BYTES
+        is_large = self._estimate_bytes() >= MIN_DIRECT_BYTES
         if not (is_large and leader) or endpoint.is_connected(leader):
             return False
         now = self._context.runtime.get_time()
@@ -393,8 +410,41 @@ class _SpanWrite:
             self._retry_count <= IMMEDIATE_RETRY_COUNT and self._error_type is not OverloadedError
         )
 
-    async def _send_attempt(self, peer: PeerInfo, record: RangeRecord) -> bool:
+    def _estimate_bytes(self) -> int:
+        return len(self._rows) * self._write.mean_row_bytes
+
+    async def _attempt_in_turn(self, peer: PeerInfo, record: RangeRecord) -> bool:
         """Set the final result of each row, or return False if another attempt may succeed."""
+        write, admission = self._write, self._context.write_admission
+        flow = Flow(record.group_id, write.publisher, write.is_bulk)
+        max_wait = compute_max_wait(self._get_remaining_time(), write.is_bulk)
+        try:
+            turn = await admission.acquire_turn(
+                peer, flow, self._estimate_bytes(), max_wait, self._may_be_written
+            )
+        except OverloadedError as error:
+            return self._handle_error(peer, error)
+        try:
+            if turn.wait_duration and not self._may_still_send(record):
+                self._failure = f"earlier writes filled the link to {peer.name}"
+                return False
+            return await self._send_attempt(peer, record, flow, turn)
+        finally:
+            turn.release()
+
+    def _may_still_send(self, record: RangeRecord) -> bool:
+        """Return whether what `run` checked before it chose a member of `record` still holds."""
+        write, route = self._write, self._find_route()
+        return (
+            self._context.get_time() < write.last_attempt_time
+            and not (write.is_abandoned and write.is_abandoned())
+            and route is not None
+            and route.record.get_leader() == record.get_leader()
+        )
+
+    async def _send_attempt(
+        self, peer: PeerInfo, record: RangeRecord, flow: Flow, turn: Turn
+    ) -> bool:
         group_id, leader = record.group_id, record.get_leader()
         if leader and peer.name != leader.name:
             self._count_relayed_write(group_id, leader)
@@ -404,7 +454,7 @@ class _SpanWrite:
         leader_time = _get_wall_time(self._context) + clock_offset
         timeout = self._get_remaining_time()
         start_timeout = LEADER_TIMEOUT_FRACTION * timeout
-        if len(self._write.keys) < MIN_BULK_ROWS:
+        if not self._write.is_bulk:
             timeout = min(timeout, self._attempt_timeout)
             start_timeout = min(start_timeout, SMALL_START_TIMEOUT)
         message = self._write.encode_rows(self._rows)
@@ -423,7 +473,7 @@ class _SpanWrite:
         self._calls.append(traced)
         try:
             call = self._context.endpoint.call(
-                peer, AUTHORIZED_WRITE, request, timeout, request.hold_duration
+                peer, AUTHORIZED_WRITE, request, timeout, request.hold_duration, turn.mark_sent
             )
             reply = await (self._wait_while_leading(peer, call) if peer == leader else call)
             if isinstance(reply, WriteReply):
@@ -435,12 +485,9 @@ class _SpanWrite:
         except TopicringError as error:
             error.__traceback__ = None  # It refers to this frame, which refers to it by `call`.
             traced.failure = error.code
-            self._record_failure(peer, error)
-            # A retry would have less time, and would send the rows again to a congested leader.
-            is_refused = str(error) == CONGESTION_MESSAGE and not self._may_be_written
-            if is_final := is_refused or isinstance(error, _FINAL_REFUSALS):
-                self._fail_rows()
-            return is_final
+            if str(error) == CONGESTION_MESSAGE:
+                self._context.write_admission.record_congestion(flow)
+            return self._handle_error(peer, error)
         finally:
             traced.duration = get_time() - traced.send_time
         traced.failure = "deadline" if isinstance(reply, DeadlinePassed) else "redirect"
@@ -495,6 +542,15 @@ class _SpanWrite:
             fail_future(call, NoReplyError("the range has another leader now"))
         else:
             self._schedule_leader_check(peer, call)
+
+    def _handle_error(self, peer: PeerInfo, error: TopicringError) -> bool:
+        """Return whether `error` is final, and has become the result of each row."""
+        self._record_failure(peer, error)
+        # A retry would have less time, and would send the rows again to a congested leader.
+        is_refused = str(error) == CONGESTION_MESSAGE and not self._may_be_written
+        if is_final := is_refused or isinstance(error, _FINAL_REFUSALS):
+            self._fail_rows()
+        return is_final
 
     def _record_failure(self, peer: PeerInfo, error: TopicringError) -> None:
         self._locator.record_failure(peer, error)

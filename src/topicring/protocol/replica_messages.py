@@ -303,6 +303,7 @@ NARROW_SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(
 AUTHORIZED_WRITE: Method[WriteRequest, WriteResult] = Method(
     250, WriteRequest, WriteResult, may_forward=True, ends_on_stall=True
 )
+# Only a relay of protocol version 6 sends it.
 AUTHORIZED_BULK_WRITE: Method[WriteRequest, WriteResult] = Method(
     251, WriteRequest, WriteResult, is_bulk=True, ends_on_stall=True
 )

@@ -31,6 +31,7 @@ from topicring.replica.space import SpaceMonitor
 from topicring.replica.state.machine import RangeMachine
 from topicring.replica.state.range_state import RangeState
 from topicring.replica.verification import RowVerifier
+from topicring.replica.writes.admission import WriteAdmission
 from topicring.replica.writes.appender import WriteAppender
 from topicring.replica.writes.batching import WriteBatcher
 from topicring.replica.writes.pacing import (
@@ -107,6 +108,7 @@ class Replica:
         self.large_write_lock = asyncio.Lock()  # Admits one in each loop iteration.
         self.write_appender = WriteAppender(self.log, self.machine, self.encode_for_log)
         pacer = BulkPacer(context.runtime, context.endpoint.overload)
+        self.relay_admission = WriteAdmission(context.endpoint, context.runtime.get_time)
         self.write_queue = WriteQueue(
             context.runtime.get_time,
             self.log.has_lagging_member,

@@ -22,8 +22,6 @@ from topicring.transport.pool import LinkPool, Router
 
 Argument = TypeVar("Argument")
 
-BACKLOG_BYTES = 64 << 10
-
 
 class Endpoint:
     def __init__(
@@ -146,12 +144,6 @@ class Endpoint:
     def watch_duplicates(self, callback: Callable[[DuplicateNameError], None]) -> None:
         """Call `callback` whenever a peer refuses a link, because another process has this name."""
         self._pool.negotiator.on_duplicate = callback
-
-    def has_backlog(self, peer: PeerInfo) -> bool:
-        """Return whether a call to `peer` would wait behind BACKLOG_BYTES on a working link."""
-        link = self.get_link(peer.name)
-        is_full = link is not None and link.get_queued_bytes() > BACKLOG_BYTES
-        return is_full and not self.is_suspected(peer)
 
     def get_send_delay(self, peer: PeerInfo, byte_count: int = 0) -> float:
         """Return how long the frames ahead of a body of `byte_count` for `peer` have waited."""

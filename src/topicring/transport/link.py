@@ -185,9 +185,6 @@ class Link:
             self._partial_frame = state, now
         return any(state) and now < self._partial_frame[1] + OVERDUE_AFTER
 
-    def has_backlog(self) -> bool:
-        return self._connection.has_backlog
-
     def get_queued_bytes(self) -> int:
         return self._connection.get_queued_bytes() + (self._queue.byte_count if self._queue else 0)
 

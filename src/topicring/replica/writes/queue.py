@@ -106,15 +106,19 @@ class WriteQueue:
         get_time: Callable[[], float],
         has_lagging_member: Callable[[], bool],
         pace_bulk_write: Callable[[int], float] = lambda _: 0.0,
+        window: SendWindow | None = None,
     ) -> None:
         """`pace_bulk_write` gets the cost of each released one, and returns its least pacing."""
         self._pace_bulk_write = pace_bulk_write
         self._get_time = get_time
         self._has_lagging_member = has_lagging_member
-        self._window = SendWindow(QUEUE_DURATION, MIN_WINDOW_BYTES)
+        self._window = window or SendWindow(QUEUE_DURATION, MIN_WINDOW_BYTES)
         self._lanes = _Lane(), _Lane()  # By `Ticket.is_bulk`.
         self._in_flight_cost = 0
         self._pacing_timer: asyncio.TimerHandle | None = None
+
+    def is_idle(self) -> bool:
+        return not (self._in_flight_cost or any(lane.queued_costs for lane in self._lanes))
 
     def add_ticket(self, ticket: Ticket) -> None:
         """Release `ticket`, set its `turn`, or raise `OverloadedError`.
@@ -122,6 +126,7 @@ class WriteQueue:
         Unless this raises, `finish_ticket` must follow.
         """
         lane, now = self._lanes[ticket.is_bulk], self._get_time()
+        self._window.record_use(self._in_flight_cost, now)
         if (
             not lane.queued_costs
             and self._has_capacity(lane, ticket.cost)
@@ -147,6 +152,7 @@ class WriteQueue:
         if ticket.release_time is None:
             lane.remove_ticket(ticket)
             return
+        self._window.record_use(self._in_flight_cost, now)
         lane.in_flight_cost -= ticket.cost
         self._in_flight_cost -= ticket.cost
         if is_committed:
