@@ -19,8 +19,10 @@ from topicring.transport.endpoint import Endpoint
 # What the link's own queue may hold, where a request's `timeout` ages unnoticed. Each lane may
 # always have one write there.
 LINK_WINDOW_BYTES = 32 << 10
-# A leader refuses once its queue holds seconds of work, so it stays busy for this long.
-REFUSAL_LIFETIME = 1.0
+# After a refusal, a flow pauses for as long as the refused bytes take at this rate, so its refused
+# writes take about 5% of a 10 Mbit/s link. The leader's queue outlasts the longest pause.
+REFUSED_BYTES_PER_SECOND = 64 << 10
+MAX_PAUSE_DURATION = 1.0
 # A write leaves the rest of its timeout to the leader. A small one is refused sooner.
 MAX_WAIT_FRACTION = 0.4
 MAX_SMALL_WAIT = 2.0
@@ -63,14 +65,16 @@ class WriteAdmission:
         self._endpoint = endpoint
         self._get_time = get_time
         self._queues: dict[str, WriteQueue] = {}  # By peer name. Only those that hold a ticket.
-        self._refusal_expiries: dict[Flow, float] = {}  # Ascending.
+        self._resume_times: dict[Flow, float] = {}  # In the order of their last refusals.
 
-    def record_congestion(self, flow: Flow) -> None:
-        """Record that the next peer has refused a write with CONGESTION_MESSAGE."""
-        expiries, now = self._refusal_expiries, self._get_time()
-        while expiries and expiries[oldest := next(iter(expiries))] <= now:
-            del expiries[oldest]
-        expiries.setdefault(flow, now + REFUSAL_LIFETIME)
+    def record_congestion(self, flow: Flow, byte_count: int) -> None:
+        """Record that the next peer has refused `byte_count` bytes with CONGESTION_MESSAGE."""
+        resume_times, now = self._resume_times, self._get_time()
+        start_time = max(resume_times.pop(flow, now), now)
+        while resume_times and resume_times[oldest := next(iter(resume_times))] <= now:
+            del resume_times[oldest]
+        resume_time = start_time + byte_count / REFUSED_BYTES_PER_SECOND
+        resume_times[flow] = min(resume_time, now + MAX_PAUSE_DURATION)
 
     async def acquire_turn(
         self, peer: PeerInfo, flow: Flow, byte_count: int, max_wait: float, is_repeat: bool = False
@@ -112,6 +116,6 @@ class WriteAdmission:
         return turn
 
     def _check_congestion(self, flow: Flow) -> None:
-        expiry = self._refusal_expiries.get(flow)
-        if expiry is not None and self._get_time() < expiry:
+        resume_time = self._resume_times.get(flow)
+        if resume_time is not None and self._get_time() < resume_time:
             raise OverloadedError(CONGESTION_MESSAGE)
