@@ -61,7 +61,10 @@ def count_writes(report):
 def test_harvest_writes_only_what_changed(client, server, url, run_harvest, tmp_path):
     assert count_writes(run_harvest(url)) == (PACKAGE_COUNT, PACKAGE_COUNT, 0)
     assert count_writes(run_harvest(url)) == (0, 0, 0)
-    assert server.page_starts == [0, 8, 16, 24] * 2
+    # CKAN's pages overlap. Other pages are complete only if a second listing agrees.
+    assert (
+        server.page_starts == ([0, 7, 14, 21, 28] if url == server.url else [0, 8, 16, 24] * 2) * 2
+    )
     server.packages[3]["title"] = "Glacier mass balance"
     del server.packages[20]
     titles = list_titles(client)
@@ -97,17 +100,18 @@ def test_failed_page_writes_nothing_and_is_resumed(client, server, url, run_harv
     run_harvest(url)
     titles = list_titles(client)
     server.packages[10]["title"] = "Cod"
-    server.on_page = lambda start: response if start == 16 else None
+    server.on_page = lambda start: response if start >= 14 else None
     assert "nothing was written" in run_harvest(url, "--max-delete", "100", exit_code=1)
     assert list_titles(client) == titles
     server.on_page, server.page_starts = lambda start: None, []
     report = run_harvest(url)
-    assert (report["resumed_records"], count_writes(report)) == (16, (1, 1, 1))
-    assert [start for start in server.page_starts if start] == [16, 24]
+    expected = (15, [14, 21, 28]) if url == server.url else (16, [16, 24, 8, 16, 24])
+    assert (report["resumed_records"], [start for start in server.page_starts if start]) == expected
+    assert count_writes(report) == (1, 1, 1)
 
 
 def test_changed_catalog_is_not_resumed(client, server, url, run_harvest):
-    server.on_page = lambda start: (500, {}, b"") if start == 16 else None
+    server.on_page = lambda start: (500, {}, b"") if start >= 14 else None
     run_harvest(url, exit_code=1)
     server.on_page = lambda start: None
     server.packages[2] |= {"title": "Cod", "metadata_modified": "2026-04-01T00:00:00"}
@@ -134,28 +138,66 @@ def test_interrupted_embedding_is_resumed(server, run_harvest, monkeypatch):
 def test_short_listing_withdraws_nothing(client, server, run_harvest):
     run_harvest(server.url)
     body = json.dumps({"success": True, "result": {"count": PACKAGE_COUNT, "results": []}})
-    server.on_page = lambda start: (200, {}, body.encode()) if start == 24 else None
+    server.on_page = lambda start: (200, {}, body.encode()) if start == 21 else None
     server.packages[0]["title"] = "Cod"
     report = run_harvest(server.url + SEARCH_PATH, "--max-delete", "100", exit_code=3)
-    assert "only 24 of its 30" in report["listing_defect"]
-    assert (report["withdrawn"], report["uncovered"]) == (0, 6)
+    assert "only 22 of its 30" in report["listing_defect"]
+    assert (report["withdrawn"], report["uncovered"]) == (0, 8)
     assert list_titles(client) == sorted(package["title"] for package in server.packages)
 
 
 @pytest.mark.parametrize("added_count", [0, 1], ids=["other total", "same total"])
-def test_change_between_pages_withdraws_nothing(client, server, url, run_harvest, added_count):
+def test_change_between_pages_withdraws_nothing(client, server, run_harvest, added_count):
     def change_catalog(start):
         if start == 16:  # A record moves to the page before.
             server.packages[1:] = server.packages[2:] + [build_package(99)] * added_count
             server.on_page = lambda start: None
 
-    run_harvest(url)
+    run_harvest(url := f"{server.url}/catalog.ttl")
     server.on_page = change_catalog
     report = run_harvest(url, "--max-delete", "100", exit_code=3)
     assert "changed" in report["listing_defect"]
     assert count_writes(report) == (added_count, added_count, 0)
     assert count_writes(run_harvest(url)) == (0, 0, 1)
     assert list_titles(client) == sorted(package["title"] for package in server.packages)
+
+
+def test_ckan_site_that_changes_between_all_pages_loses_only_deleted_datasets(
+    client, server, run_harvest
+):
+    def change_catalog(start):
+        if start and len(server.page_starts) % 2:
+            server.packages[1:] = [
+                *server.packages[2:],
+                build_package(100 + len(server.page_starts)),
+            ]
+
+    run_harvest(server.url)
+    deleted_title = server.packages.pop(25)["title"]
+    titles = {package["title"] for package in server.packages}
+    server.on_page = change_catalog
+    assert run_harvest(server.url)["withdrawn"] == 1
+    assert deleted_title not in list_titles(client)
+    assert titles <= set(list_titles(client))
+
+
+def test_mentioned_source_is_named_and_stays(client, run_harvest, tmp_path):
+    path = tmp_path / "data.json"
+    entries = [{"identifier": name, "title": name} for name in ("Cod", "Ice")]
+    path.write_text(json.dumps({"dataset": entries}))
+    run_harvest(str(path))
+    path.write_text(json.dumps({"dataset": entries[:1], "archive": entries[1:]}))
+    report = run_harvest(str(path), "--max-delete", "100", exit_code=3)
+    assert (report["mentioned_sources"], list_titles(client)) == (["Ice"], ["Cod", "Ice"])
+
+
+def test_dataset_keeps_the_landing_page_that_is_its_source(client, run_harvest, tmp_path):
+    path = tmp_path / "dataset.jsonld"
+    dataset = {"@context": "https://schema.org", "@type": "Dataset", "name": "Cod"}
+    path.write_text(json.dumps(dataset := dataset | {"url": "https://data.example/cod"}))
+    run_harvest(str(path))
+    path.write_text(json.dumps(dataset | {"identifier": "doi:10.5555/cod"}))
+    assert count_writes(run_harvest(str(path))) == (0, 0, 0)
 
 
 def test_invalid_record_keeps_its_published_version(client, server, url, run_harvest):

@@ -24,7 +24,8 @@ from topicring.files.text_vectors import TextVectors
 from topicring.harvest.catalogs import Catalog, FileCatalog, open_url
 from topicring.harvest.datasets import TEXT_COLUMN, RecordBuilder
 from topicring.harvest.download import Downloader, DownloadError
-from topicring.harvest.listing import CatalogCoverage, Listing, open_state
+from topicring.harvest.listing import CatalogCoverage, Listing
+from topicring.harvest.state import open_state
 from topicring.model.encoder import require_encoder
 
 _URL_PATTERN = re.compile("https?://", re.IGNORECASE)
@@ -59,7 +60,7 @@ def run_harvest(
     DCAT may be data.json, JSON-LD, RDF/XML or Turtle. For CKAN, pass the URL of the site or of its
     package_search. Titles, descriptions and keywords are embedded with the exchange's encoder.
     The limits on deletions are those of `sync`. An interrupted harvest resumes. It exits with 3
-    if a record is invalid or the listing is incomplete.
+    if a record is invalid or only mentioned, or the listing is incomplete.
 
     \b
     Examples:
@@ -79,7 +80,9 @@ def run_harvest(
         with show_progress() as on_progress:
             listing = Listing(_open_catalog(location, builder, stack), database)
             listing.fetch_records(repr(builder), on_progress)
-        listing.write_rows(rows)
+        listing.write_rows(
+            rows, functools.partial(_list_sources, client, publishers.token_publisher)
+        )
         rows.seek(0)
         _print_warnings(listing)
         read_options = ReadOptions("jsonl", text_columns=(TEXT_COLUMN,))
@@ -93,6 +96,12 @@ def run_harvest(
     reasons = []
     if count := len(listing.invalid_records):
         reasons.append(f"Invalid records, whose published versions stay: {count:,}.")
+    for source in sorted(listing.mentioned_sources):
+        print_line(f"Still mentioned, without a record: {source}", is_error=True)
+    if count := len(listing.mentioned_sources):
+        reasons.append(
+            f"Mentioned sources, which stay until `topicring delete --source`: {count:,}."
+        )
     if listing.defect:
         reasons.append(f"No source is withdrawn, because {listing.defect}.")
     if reasons:
@@ -110,6 +119,10 @@ def _open_catalog(
     return FileCatalog(stack.enter_context(click.open_file(location, "rb")), builder)
 
 
+def _list_sources(client: Client, publisher: str) -> set[str]:
+    return {item.source for item in client.list_descriptors(publisher=publisher, durable=True)}
+
+
 def _report_download_error(error_type: object, error: BaseException | None, _: object) -> None:
     if isinstance(error, DownloadError):
         message = f"{error}; nothing was written. Run it again to resume"
@@ -119,15 +132,24 @@ def _report_download_error(error_type: object, error: BaseException | None, _: o
 def _print_warnings(listing: Listing) -> None:
     for source, error in listing.invalid_records:
         print_line(f"Invalid record: {f'{source}: ' if source else ''}{error}", is_error=True)
-    if count := listing.omitted_date_count:
-        line = f"Records with a date that is omitted because it is not ISO 8601: {count:,}"
-        print_line(f"{line}, such as {listing.omitted_date_example}", is_error=True)
+    for subject, omissions in (
+        ("Records with a date that is omitted because it is not ISO 8601", listing.omitted_dates),
+        ("Records with a geometry that is omitted from bbox", listing.omitted_geometries),
+        ("Datasets that are only cited, and so are not published", listing.cited_datasets),
+    ):
+        if omissions.count:
+            print_line(
+                f"{subject}: {omissions.count:,}, such as {omissions.example}", is_error=True
+            )
 
 
 def _describe_listing(listing: Listing) -> dict[str, Any]:
     return {
         "invalid_records": [record._asdict() for record in listing.invalid_records],
         "listing_defect": listing.defect,
-        "omitted_dates": listing.omitted_date_count,
+        "omitted_dates": listing.omitted_dates.count,
+        "omitted_geometries": listing.omitted_geometries.count,
+        "cited_datasets": listing.cited_datasets.count,
+        "mentioned_sources": sorted(listing.mentioned_sources),
         "resumed_records": listing.resumed_count,
     }

@@ -1,27 +1,31 @@
 """The pages of a catalog: a file, a CKAN site, or a document that may link to its next page."""
 
+import bisect
 import contextlib
 import re
 from collections.abc import Iterator
-from typing import IO, Protocol
-from urllib.parse import parse_qsl, urlencode, urljoin, urlsplit
+from typing import IO, Any, Protocol
+from urllib.parse import parse_qsl, quote, unquote, urlencode, urljoin, urlsplit
 
 from topicring.files.formats import InvalidFileError
 from topicring.harvest.datasets import Page, RecordBuilder
 from topicring.harvest.documents import (
     decode_json,
     decompress_document,
+    get_search_result,
     parse_document,
-    parse_search_result,
     read_bounded,
 )
 from topicring.harvest.download import Downloader, DownloadError, RefusedDownloadError
+from topicring.harvest.json_catalogs import read_packages
 from topicring.model.errors import InvalidRequestError
 
 CKAN_PAGE_SIZE = 1_000  # CKAN's default limit. A site with a lower one returns fewer.
 
+_MAX_SEARCH_COUNT = 32  # For one page. Each step back doubles.
 _API_PATTERN = re.compile(r"(/api(/3)?(/action(/package_search)?)?)?/*\Z")
 _DOCUMENT_PATTERN = re.compile(r"\.(json|jsonld|rdf|xml|ttl|n3|nt|gz)\Z", re.IGNORECASE)
+_PROBE_DEFECT = "the URL may be a CKAN site whose API is down; if it is none, append ? to it"
 
 
 class Catalog(Protocol):
@@ -41,26 +45,32 @@ class FileCatalog:
         self._builder = builder
 
     def fetch_page(self, url: str) -> Page:
-        if url:
+        page = parse_document(decompress_document(read_bounded(self._stream)), None, self._builder)
+        if page.next_url:
             raise InvalidFileError(
-                f"it is one page of a catalog, whose next is {url:.200}; pass the catalog's URL"
+                f"it is one page of a catalog, whose next is {page.next_url:.200}; "
+                "pass the catalog's URL"
             )
-        return parse_document(decompress_document(read_bounded(self._stream)), None, self._builder)
+        return page
 
     def get_version(self) -> object:
         return None
 
 
 class _LinkedCatalog:
-    def __init__(self, url: str, downloader: Downloader, builder: RecordBuilder) -> None:
+    def __init__(
+        self, url: str, downloader: Downloader, builder: RecordBuilder, defect: str | None = None
+    ) -> None:
         self.first_url = url
+        self._defect = defect
         self._downloader = downloader
         self._builder = builder
         self._hosts = {urlsplit(url).hostname}
         page = self._download_page(url)
         self._version = None
         if page.next_url:
-            self._version = page = page._replace(records=sorted(page.records, key=repr))
+            page = page._replace(records=sorted(page.records, key=repr))
+            self._version = page.records, page.total, page.next_url
         self._unread_pages = {url: page}
 
     def fetch_page(self, url: str) -> Page:
@@ -72,9 +82,16 @@ class _LinkedCatalog:
 
     def _download_page(self, url: str) -> Page:
         with _name_invalid_page(url):
-            data, final_url = self._downloader.download_document(url)
+            data, final_url, links, is_delimited = self._downloader.download_document(url)
             self._hosts.add(urlsplit(final_url).hostname)
             page = parse_document(data, final_url, self._builder)
+            previous_link = "Link" if links.keys() & {"prev", "previous"} else None
+            page = page._replace(
+                next_url=page.next_url or links.get("next"),
+                previous_link=page.previous_link or previous_link,
+                defect=page.defect or self._defect,
+                is_delimited=is_delimited,
+            )
             if page.next_url is None:
                 return page
             try:
@@ -87,7 +104,12 @@ class _LinkedCatalog:
 
 
 class _CkanCatalog:
-    """Pages are in the order of the ids, which an edit does not change."""
+    """Pages are in the order of the ids, which an edit does not change.
+
+    A page starts at the last id of the previous one, which is the fragment of its URL. If deletions
+    have shifted the records, it is requested again at a lower offset. So a record that exists
+    during the whole listing is in it, whatever else changes.
+    """
 
     def __init__(self, url: str, downloader: Downloader, builder: RecordBuilder) -> None:
         parts = urlsplit(url)
@@ -101,15 +123,33 @@ class _CkanCatalog:
         self._filters = [item for item in parameters if item[0] not in ("rows", "start", "sort")]
         self._page_size = dict(parameters).get("rows", CKAN_PAGE_SIZE)
         self.first_url = self._format_page_url(0)
-        self._latest_change = self.fetch_page(self._format_url("metadata_modified desc", 1, 0))
+        latest_url = self._format_url("metadata_modified desc", 1, 0)
+        packages, total = self._search_packages(latest_url)
+        self._latest_change = total, packages
 
     def fetch_page(self, url: str) -> Page:
+        url, _, fragment = url.partition("#")
+        next_start, last_id, step = int(url.rpartition("=")[2]), unquote(fragment), 1
+        for _ in range(_MAX_SEARCH_COUNT):
+            packages, total = self._search_packages(self._format_page_url(start := next_start))
+            ids, stop = _list_sorted_ids(packages), start + len(packages)
+            is_continuous = bool(ids) and (not start or ids[0] <= last_id)
+            if last_id and start and not is_continuous and (ids or start >= total):
+                next_start, step = max(0, min(start, total) - step), 2 * step
+            elif last_id and len(ids) > 1 and ids[-1] <= last_id and stop < total:
+                next_start = stop - 1
+            else:
+                break
+        next_url = self._format_page_url(stop) if packages and stop < total else None
+        if next_url and len(ids) > 1 and is_continuous:
+            next_url = f"{self._format_page_url(stop - 1)}#{quote(ids[-1])}"
+        packages = packages[bisect.bisect(ids, last_id) :]
+        page = read_packages(packages, total, self._site_url, self._builder)
+        return page._replace(next_url=next_url, is_continuous=is_continuous)
+
+    def _search_packages(self, url: str) -> tuple[list[Any], int]:
         with _name_invalid_page(url):
-            document = decode_json(self._downloader.download_document(url)[0])
-            page = parse_search_result(document, self._site_url, self._builder)
-        stop = int(url.rpartition("=")[2]) + len(document["result"]["results"])
-        has_next = stop < (page.total or 0)
-        return page._replace(next_url=self._format_page_url(stop) if has_next else None)
+            return get_search_result(decode_json(self._downloader.download_document(url).data))
 
     def get_version(self) -> object:
         return self._latest_change
@@ -132,17 +172,26 @@ def open_url(url: str, downloader: Downloader, builder: RecordBuilder) -> Catalo
         raise InvalidRequestError("the catalog's URL must not have a user name or a password")
     if _is_search_url(url):
         return _CkanCatalog(url, downloader, builder)
-    if parts.query or _DOCUMENT_PATTERN.search(parts.path):
+    if "?" in url or _DOCUMENT_PATTERN.search(parts.path):
         return _LinkedCatalog(url, downloader, builder)
     try:
         return _CkanCatalog(url, downloader, builder)
-    except (RefusedDownloadError, InvalidFileError) as ckan_error:
+    except (DownloadError, InvalidFileError) as ckan_error:
+        # The root of a CKAN site can answer with DCAT, whose sources may differ from the API's.
+        is_refused = isinstance(ckan_error, RefusedDownloadError | InvalidFileError)
         try:
-            return _LinkedCatalog(url, downloader, builder)
+            return _LinkedCatalog(url, downloader, builder, None if is_refused else _PROBE_DEFECT)
         except (DownloadError, InvalidFileError) as error:
             raise InvalidFileError(
                 f"as a CKAN site: {ckan_error}\nas a document: {error}"
             ) from None
+
+
+def _list_sorted_ids(packages: list[Any]) -> list[str]:
+    """Return [] unless each package has an id, and the site has sorted by it."""
+    ids = [package.get("id") if isinstance(package, dict) else None for package in packages]
+    texts = [text for text in ids if isinstance(text, str) and text and text.isprintable()]
+    return texts if sorted(texts) == ids else []
 
 
 def _is_search_url(url: str) -> bool:

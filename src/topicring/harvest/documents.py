@@ -8,12 +8,14 @@ import re
 import reprlib
 import zlib
 from typing import IO, Any
+from urllib.parse import urlsplit
 from xml.parsers import expat
 
 from topicring.files.formats import InvalidFileError
 from topicring.files.signatures import GZIP_SIGNATURE
 from topicring.harvest.datasets import Page, RecordBuilder
-from topicring.harvest.json_catalogs import list_values, read_data_json, read_packages
+from topicring.harvest.json_catalogs import CATALOG_KEYS, list_values, read_data_json, read_packages
+from topicring.harvest.vocabulary import NAMESPACES
 from topicring.model.errors import InvalidRequestError
 
 MAX_DOCUMENT_BYTES = 1 << 30
@@ -30,16 +32,14 @@ _SCHEMA_CONTEXT_PATTERN = re.compile(
 _DATA_JSON_CONTEXT_PATTERN = re.compile(
     r"https?://(project-open-data\.cio\.gov|resources\.data\.gov)/.*\.jsonld"
 )
+_DCAT_JSON_DEFECT = "CKAN's /dcat.json lists only the latest datasets; pass the URL of the site"
 # The part of schema.org's context that affects the properties which are read.
 _SCHEMA_CONTEXT = {
-    "@vocab": "http://schema.org/",
+    "@vocab": NAMESPACES["schema"],
     "id": "@id",
     "type": "@type",
-    "schema": "http://schema.org/",
-    "dcat": "http://www.w3.org/ns/dcat#",
-    "dct": "http://purl.org/dc/terms/",
-    "dcterms": "http://purl.org/dc/terms/",
-    "foaf": "http://xmlns.com/foaf/0.1/",
+    "dcterms": NAMESPACES["dct"],
+    **NAMESPACES,
 }
 
 
@@ -83,11 +83,11 @@ def decode_json(data: bytes) -> Any:
         raise InvalidFileError(f"it is not valid JSON, or is truncated: {error}") from None
 
 
-def parse_search_result(document: Any, site_url: str, builder: RecordBuilder) -> Page:
-    """Read a response of CKAN's `package_search`."""
+def get_search_result(document: Any) -> tuple[list[Any], int]:
+    """Return the packages and the count in a response of CKAN's `package_search`."""
     match document:
         case {"success": True, "result": {"count": int(total), "results": list(packages)}}:
-            return Page(list(read_packages(packages, site_url, builder)), total)
+            return packages, total
         case {"success": False, "error": error}:
             raise InvalidFileError(f"CKAN reports an error: {error!s:.300}")
     raise InvalidFileError(
@@ -98,17 +98,22 @@ def parse_search_result(document: Any, site_url: str, builder: RecordBuilder) ->
 def _parse_json(document: Any, url: str | None, builder: RecordBuilder) -> Page:
     match document:
         case {"success": _}:
-            return parse_search_result(document, "", builder)
-        case {"dataset": list(entries)} if _has_data_json_context(document):
-            return Page(read_data_json(entries, builder))
+            return read_packages(*get_search_result(document), "", builder)
+        case dict() if _has_data_json_context(document) and _has_catalog_list(document):
+            return read_data_json(document, builder)
         case list(entries) if not any(map(_is_json_ld, entries)):
-            return Page(read_data_json(entries, builder))
+            page = read_data_json({"dataset": entries}, builder)
+            is_paged = urlsplit(url or "").path.endswith("/dcat.json")
+            return page._replace(defect=_DCAT_JSON_DEFECT) if is_paged else page
     try:
         _prepare_json_ld(document)
-        data = json.dumps(document, ensure_ascii=False, allow_nan=False).encode()
-    except (ValueError, RecursionError) as error:
+    except RecursionError as error:
         raise InvalidFileError(f"it is not valid JSON-LD: {error}") from None
-    return _parse_rdf(data, "jsonld", url, builder)
+    return _parse_rdf(document, "jsonld", url, builder)
+
+
+def _has_catalog_list(document: dict[str, Any]) -> bool:
+    return any(isinstance(document.get(key), list) for key in CATALOG_KEYS)
 
 
 def _has_data_json_context(document: dict[str, Any]) -> bool:
@@ -125,15 +130,16 @@ def _is_json_ld(entry: object) -> bool:
 def _prepare_json_ld(value: Any) -> None:
     """Replace each reference to the context of schema.org, and refuse any other.
 
-    Also turn lists into sets, and remove an `@id` that would make the parser refuse all records.
+    Also turn lists into sets, and remove an `@id` or a `@language` that is no text.
     """
     if isinstance(value, list):
         for item in value:
             _prepare_json_ld(item)
     elif isinstance(value, dict):
         contexts = value.pop("@context", [])
-        if not isinstance(value.get("@id", ""), str):
-            del value["@id"]
+        for key in ("@id", "@language"):
+            if not isinstance(value.get(key, ""), str):
+                del value[key]
         if "@list" in value:
             value["@set"] = value.pop("@list")
         _prepare_json_ld([item for item in value.values() if isinstance(item, dict | list)])
@@ -171,7 +177,7 @@ def _convert_xml(data: bytes) -> bytes:
     return _XML_DECLARATION_PATTERN.sub("", text).encode()
 
 
-def _parse_rdf(data: bytes, extension: str, url: str | None, builder: RecordBuilder) -> Page:
+def _parse_rdf(data: Any, extension: str, url: str | None, builder: RecordBuilder) -> Page:
     try:
         from topicring.harvest.rdf_catalogs import parse_rdf
     except ImportError as error:

@@ -12,6 +12,7 @@ import urllib.request
 from collections.abc import Callable
 from email.message import Message
 from importlib.metadata import version
+from typing import NamedTuple
 from urllib.parse import quote
 
 from topicring.harvest.documents import decompress_document, read_bounded
@@ -26,6 +27,15 @@ MAX_RETRY_DELAY = 900.0
 _ACCEPTED_TYPES = (
     "text/turtle, application/rdf+xml, application/ld+json, application/json, */*;q=0.1"
 )
+_LINK_PATTERN = re.compile(r'<([^<>]*)>((?:"[^"]*"|[^",<])*)')
+_RELATION_PATTERN = re.compile(r';\s*rel\s*=\s*("[^"]*"|[^\s;]+)', re.IGNORECASE)
+
+
+class Download(NamedTuple):
+    data: bytes
+    url: str  # After any redirection.
+    links: dict[str, str]  # The targets in the `Link` headers of RFC 8288, by their relation.
+    is_delimited: bool  # Otherwise, a broken connection looks like the end of the data.
 
 
 class DownloadError(TopicringError):
@@ -69,8 +79,7 @@ class Downloader:
             ("Accept-Encoding", "gzip"),
         ]
 
-    def download_document(self, url: str) -> tuple[bytes, str]:
-        """Return the document, and its URL after any redirection."""
+    def download_document(self, url: str) -> Download:
         backoff_delays, retry_count = iter(BACKOFF_DELAYS), 0
         while True:
             try:
@@ -95,12 +104,25 @@ class Downloader:
             time.sleep(delay)
             retry_count += 1
 
-    def _send_request(self, url: str) -> tuple[bytes, str]:
+    def _send_request(self, url: str) -> Download:
         with self._opener.open(quote(url, string.punctuation), timeout=SOCKET_TIMEOUT) as response:
+            is_delimited = response.length is not None or response.chunked
             data = read_bounded(response)
             if response.length:
                 raise ConnectionError(f"the response lacks its last {response.length:,} bytes")
-            return decompress_document(data), response.url
+            if "gzip" in response.headers.get("Content-Encoding", "").lower():
+                data = decompress_document(data)  # The document may be a gzip file too.
+            links = _parse_links(response.headers)
+            return Download(decompress_document(data), response.url, links, is_delimited)
+
+
+def _parse_links(headers: Message) -> dict[str, str]:
+    links: dict[str, str] = {}
+    for target, parameters in _LINK_PATTERN.findall(",".join(headers.get_all("Link", []))):
+        if match := _RELATION_PATTERN.search(parameters):
+            for relation in match[1].strip('"').lower().split():
+                links.setdefault(relation, target.strip())
+    return links
 
 
 def _is_permanent(cause: object) -> bool:

@@ -1,6 +1,5 @@
 """The bounding box of a dataset's geometries, in degrees of WGS 84."""
 
-import contextlib
 import json
 import re
 from collections.abc import Iterable, Iterator
@@ -13,6 +12,10 @@ _WKT_PATTERN = re.compile(
 )
 _GML_CORNER_PATTERN = re.compile(r"<(?:\w+:)?(?:lower|upper)Corner>([^<]*)")
 _GML_SYSTEM_PATTERN = re.compile(r"""srsName=["']([^"']*)""")
+# Coordinates, JSON, XML or WKT, unlike the name or the IRI of a place.
+_GEOMETRY_PATTERN = re.compile(
+    r"\s*([{<]|[-+.\d]+[\s,]+[-+.\d]|(SRID=\d+;)?[A-Z ]{5,}\([\s(]*[-+.\d])"
+)
 
 
 class Box(NamedTuple):
@@ -24,18 +27,25 @@ class Box(NamedTuple):
     north: float
 
 
-def compute_bounding_box(geometries: Iterable[object]) -> dict[str, float] | None:
+def compute_bounding_box(
+    geometries: Iterable[object], omitted_geometries: list[object]
+) -> dict[str, float] | None:
     """Each geometry is a `Box`, GeoJSON, WKT, a GML envelope, "west,south,east,north", or
     "latitude,longitude".
 
-    Any other value, such as a place name or a geometry in metres, is ignored.
+    A place name is ignored. Any other value, such as a geometry in metres, is appended to
+    `omitted_geometries`.
     """
     boxes = []
     for geometry in geometries:
-        with contextlib.suppress(ValueError, TypeError, LookupError, OverflowError, RecursionError):
+        try:
             box = _parse_geometry(geometry)
-            if -90 <= box.south <= box.north <= 90 and abs(box.west) <= 180 >= abs(box.east):
-                boxes.append(box)
+            if not (-90 <= box.south <= box.north <= 90 and abs(box.west) <= 180 >= abs(box.east)):
+                raise ValueError("the coordinates are not in degrees")
+            boxes.append(box)
+        except (ValueError, TypeError, LookupError, OverflowError, RecursionError):
+            if not isinstance(geometry, str) or _GEOMETRY_PATTERN.match(geometry):
+                omitted_geometries.append(geometry)
     if not boxes:
         return None
     wests, souths, easts, norths = zip(*boxes, strict=True)
@@ -44,8 +54,11 @@ def compute_bounding_box(geometries: Iterable[object]) -> dict[str, float] | Non
     return Box(min(wests), min(souths), max(easts), max(norths))._asdict()
 
 
-def parse_schema_shape(text: str, is_box: bool) -> Box | None:
-    """Parse the points of a schema.org shape, each of which has its latitude first."""
+def parse_schema_shape(text: str, is_box: bool) -> Box | list[str]:
+    """Parse the points of a schema.org shape, each of which has its latitude first.
+
+    For invalid points, return a value that `compute_bounding_box` omits.
+    """
     try:
         numbers = list(map(float, text.replace(",", " ").split()))
         if is_box:
@@ -53,7 +66,7 @@ def parse_schema_shape(text: str, is_box: bool) -> Box | None:
             return Box(west, south, east, north)
         return _enclose_points(zip(numbers[1::2], numbers[::2], strict=True))
     except ValueError:
-        return None
+        return [text]
 
 
 def _parse_geometry(geometry: Any) -> Box:

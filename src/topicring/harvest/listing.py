@@ -1,18 +1,20 @@
-"""A catalog's records, in a database from which an interrupted harvest resumes.
+"""A catalog's records, and the decision whether they prove that a source is absent.
+
+They prove it only if the listing is complete, has no part that was not understood, and mentions the
+source nowhere. Which entries are records therefore decides what is published, but never what is
+withdrawn.
 
 Pages are no snapshot: a deletion shifts a record onto a page that was already read, and an addition
-can hide that in the total. So a listing of several pages proves an absence only if a second one has
+can hide that in the total. So pages that do not overlap are complete only if a second listing has
 the same sources.
 """
 
-import contextlib
 import hashlib
-import os
+import itertools
 import sqlite3
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
-from pathlib import Path
 from typing import IO, NamedTuple
 
 import msgspec
@@ -20,26 +22,41 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.files.coverage import Coverage
-from topicring.files.formats import ProgressCallback
-from topicring.files.rows import Indices, RowTable
+from topicring.files.formats import ProgressCallback, ignore_progress
+from topicring.files.rows import Indices, Row, RowTable
 from topicring.harvest.catalogs import Catalog
-from topicring.harvest.datasets import Page
-from topicring.model.errors import TopicringError
+from topicring.harvest.datasets import AMBIGUITY_ERROR, Page, Record, hash_text
 
 MAX_RESUME_AGE = 6 * 3600.0  # Since the first page, in seconds.
 
 _CHANGE_DEFECT = "the catalog changed while it was listed"
-_SCHEMA = """
-PRAGMA synchronous = NORMAL;
-CREATE TABLE IF NOT EXISTS records (source TEXT, line, error, is_truncated, omitted_date);
-CREATE INDEX IF NOT EXISTS records_by_source ON records (source);
-CREATE TABLE IF NOT EXISTS progress (id INTEGER PRIMARY KEY, value BLOB);
-"""
+_SCHEMA = f"""
+DROP TABLE IF EXISTS records;
+DROP TABLE IF EXISTS progress;
+CREATE TABLE IF NOT EXISTS entries ({", ".join(Record._fields)});
+CREATE INDEX IF NOT EXISTS entries_by_source ON entries (source);
+CREATE TABLE IF NOT EXISTS pages (mentions BLOB, progress BLOB);
+"""  # `records` and `progress` are the tables of release 0.6.0.
+_INSERTION = f"INSERT INTO entries VALUES ({', '.join('?' * len(Record._fields))})"
+
+_Hashes = NDArray[np.int64]
 
 
 class InvalidRecord(NamedTuple):
     source: str | None
     error: str
+
+
+@dataclass
+class Omissions:
+    """The records that lack one kind of value, or are not published."""
+
+    count: int = 0
+    example: str = ""
+
+    def add_example(self, example: str) -> None:
+        self.count += 1
+        self.example = example
 
 
 class _Progress(msgspec.Struct):
@@ -49,99 +66,207 @@ class _Progress(msgspec.Struct):
     page_count: int = 0
     totals: set[int] = set()
     unidentified_count: int = 0  # The records without a source.
+    defect: str | None = None  # Of any page.
+    is_continuous: bool = True
+    is_delimited: bool = True
+
+
+class _Pass:
+    """One reading of a catalog's pages."""
+
+    def __init__(self, progress: _Progress) -> None:
+        self.progress = progress
+        self.listed_sources: set[str] = set()
+        self.mentions: list[_Hashes] = []  # Of each page.
+        self._entry_hashes: set[int] = set()
+
+    def add_records(self, records: Iterable[Record]) -> None:
+        for record in records:
+            self._entry_hashes.add(hash((record.source or record.error, record.is_reference)))
+            if record.source and record.is_listed:
+                self.listed_sources.add(record.source)
+
+    def fetch_pages(self, catalog: Catalog) -> Iterator[Page]:
+        """Add each page, and yield it. End at one with nothing new, as a loop of links has."""
+        progress = self.progress
+        while progress.next_url is not None:
+            page = catalog.fetch_page(progress.next_url)
+            previous_count = len(self._entry_hashes)
+            self.add_records(records := list(page.records))
+            self._entry_hashes.update(map(hash, page.services))
+            self.mentions.append(np.fromiter(map(hash_text, set(page.mentions)), np.int64))
+            progress.unidentified_count += sum(record.source is None for record in records)
+            progress.totals.update(() if page.total is None else [page.total])
+            progress.defect = progress.defect or page.defect
+            progress.is_continuous &= page.is_continuous
+            if page.previous_link and not progress.page_count:
+                progress.defect = (
+                    f"the first page has a link to a previous one ({page.previous_link})"
+                )
+            progress.is_delimited &= page.is_delimited
+            progress.next_url = page.next_url
+            progress.page_count += 1
+            yield page._replace(records=records)
+            if len(self._entry_hashes) == previous_count:
+                return
+
+    def find_defect(self) -> str | None:
+        progress = self.progress
+        total = min(progress.totals, default=0)
+        record_count = len(self.listed_sources) + progress.unidentified_count
+        if len(progress.totals) > 1 and not progress.is_continuous:
+            return _CHANGE_DEFECT
+        if record_count < total:
+            return f"the catalog has listed only {record_count:,} of its {total:,} records"
+        if progress.next_url and (not total or len(progress.totals) > 1):
+            return "a page of the catalog links to another, but has no new record"
+        if progress.unidentified_count:
+            return "a record has no identifier, so it may be any published source"
+        return progress.defect
 
 
 class Listing:
     def __init__(self, catalog: Catalog, database: sqlite3.Connection) -> None:
         self.defect: str | None = None  # Why an absent source may still be in the catalog.
         self.invalid_records: list[InvalidRecord] = []
+        self.mentioned_sources: set[str] = set()  # They are published, and have no record.
         self.truncated_count = self.resumed_count = 0
-        self.omitted_date_count = 0  # Of records.
-        self.omitted_date_example = ""
+        self.omitted_dates, self.omitted_geometries = Omissions(), Omissions()
+        self.cited_datasets = Omissions()
         self._catalog = catalog
         self._database = database
-        self._sources: set[str] = set()
+        self._valid_sources: set[str] = set()
         self._invalid_sources: set[str] = set()
-        self._needs_confirmation = False
+        self._invalid_title_hashes: set[int | None] = set()
+        self._mentions: _Hashes = np.empty(0, np.int64)  # Ascending.
+        self._unconfirmed_pass: _Pass | None = None
         database.executescript(_SCHEMA)
 
     def fetch_records(self, settings: str, on_progress: ProgressCallback) -> None:
         """Resume an earlier call if the catalog and the `settings` of its records are the same."""
         identity = settings, self._catalog.first_url, self._catalog.get_version()
-        progress = self._load_progress(hashlib.sha256(ascii(identity).encode()).hexdigest())
-        for page in self._fetch_pages(progress, self._sources):
-            on_progress("Harvesting", len(self._sources), page.total)
+        first = self._load_pass(hashlib.sha256(ascii(identity).encode()).hexdigest())
+        for page in first.fetch_pages(self._catalog):
+            on_progress("Harvesting", len(first.listed_sources), page.total)
             with self._database:
-                self._database.executemany(
-                    "INSERT INTO records VALUES (?, ?, ?, ?, ?)", page.records
-                )
-                value = msgspec.msgpack.encode(progress)
-                self._database.execute("REPLACE INTO progress VALUES (0, ?)", [value])
+                self._database.executemany(_INSERTION, page.records)
+                values = first.mentions[-1].tobytes(), msgspec.msgpack.encode(first.progress)
+                self._database.execute("INSERT INTO pages VALUES (?, ?)", values)
+        self._add_mentions(first)
+        self.defect = first.find_defect()
+        if not self.defect and (first.progress.page_count > 1 or not first.progress.is_delimited):
+            self._unconfirmed_pass = first
+        # Other listings miss no record unnoticed, so only a withdrawal needs their second pass.
+        if first.progress.page_count > 1 and not first.progress.is_continuous:
+            self._confirm_listing(on_progress)
         with self._database:  # The next harvest lists the catalog anew.
-            self._database.execute("DELETE FROM progress")
-        self.defect = _find_defect(progress, len(self._sources))
-        self._needs_confirmation = progress.page_count > 1
+            self._database.execute("DELETE FROM pages")
 
-    def write_rows(self, stream: IO[bytes]) -> None:
-        """Write the valid records as JSON Lines, and collect the others."""
-        query = "SELECT source, error FROM records WHERE source IS NULL"
-        self.invalid_records = [InvalidRecord(*row) for row in self._database.execute(query)]
-        # One page may describe a dataset that another only mentions.
-        for source, line, is_ambiguous, error, is_truncated, omitted_date in self._database.execute(
-            "SELECT source, min(line), min(line) != max(line), min(error), max(is_truncated), "
-            "min(omitted_date) FROM records WHERE source NOT NULL GROUP BY source"
-        ):
-            if line and not is_ambiguous:
-                stream.write(line)
-                self.truncated_count += is_truncated
-                if omitted_date:
-                    self.omitted_date_count += 1
-                    self.omitted_date_example = f"{omitted_date} in {source}"
-            else:
-                reason = "several different records have this identifier" if line else error
-                self.invalid_records.append(InvalidRecord(source, reason))
+    def write_rows(self, stream: IO[bytes], list_sources: Callable[[], set[str]]) -> None:
+        """Write the valid records as JSON Lines, and collect the others.
+
+        `list_sources` returns the published sources, which only a record with an alias needs.
+        """
+        renamings = self._find_renamings(list_sources)
+        rows = self._database.execute("SELECT * FROM entries ORDER BY source, rowid")
+        for source, group in itertools.groupby(map(Record._make, rows), lambda row: row.source):
+            records = list(group)
+            if source is None:
+                self.invalid_records += [InvalidRecord(None, str(item.error)) for item in records]
+            elif (record := _select_record(records)).line:
+                self._write_row(stream, record, source, renamings.get(source))
+            elif record.error:
+                self.invalid_records.append(InvalidRecord(source, record.error))
                 self._invalid_sources.add(source)
+                self._invalid_title_hashes.update(item.title_hash for item in records)
+            else:
+                self.cited_datasets.add_example(source)
 
-    def may_delete(self, source: str) -> bool:
-        """Return whether a descriptor of `source` that no row equals is outdated."""
-        if source in self._sources:
-            return source not in self._invalid_sources
-        if self._needs_confirmation and not self.defect:
-            progress, sources = _Progress(self._catalog.first_url), set[str]()
-            for _ in self._fetch_pages(progress, sources):
-                pass
-            is_same = sources == self._sources
-            self.defect = _find_defect(progress, len(sources)) if is_same else _CHANGE_DEFECT
-            self._needs_confirmation = False
+    def may_delete(self, row: Row) -> bool:
+        """Return whether a published descriptor that no written row equals is outdated."""
+        if row.source in self._valid_sources:
+            return True
+        if row.source in self._invalid_sources:
+            return False
+        if not self._is_mentioned(row):
+            self._confirm_listing(ignore_progress)
+        if self._is_mentioned(row):
+            self.mentioned_sources.add(row.source)
+            return False
         return not self.defect
 
-    def _load_progress(self, version: str) -> _Progress:
-        for (value,) in self._database.execute("SELECT value FROM progress").fetchall():
-            progress = msgspec.msgpack.decode(value, type=_Progress)
-            age = time.time() - progress.start_time
-            if progress.next_url and progress.version == version and 0 <= age < MAX_RESUME_AGE:
-                rows = self._database.execute("SELECT source FROM records WHERE source NOT NULL")
-                self._sources.update(source for (source,) in rows)
-                self.resumed_count = len(self._sources)
-                return progress
-        with self._database:
-            self._database.execute("DELETE FROM progress")
-            self._database.execute("DELETE FROM records")
-        return _Progress(self._catalog.first_url, version, time.time())
+    def _is_mentioned(self, row: Row) -> bool:
+        """A record that is invalid may have lost its own identifier, so its title counts too."""
+        index = self._mentions.searchsorted(source_hash := hash_text(row.source))
+        if source_hash in self._mentions[index : index + 1]:
+            return True
+        if not self._invalid_title_hashes:
+            return False
+        title = msgspec.json.decode(row.metadata).get("title")
+        return isinstance(title, str) and hash_text(title) in self._invalid_title_hashes
 
-    def _fetch_pages(self, progress: _Progress, sources: set[str]) -> Iterator[Page]:
-        """Add each page to `progress` and `sources`, and yield it. End at one with nothing new."""
-        while progress.next_url is not None:
-            page = self._catalog.fetch_page(progress.next_url)
-            records, previous_count = list(page.records), len(sources)
-            sources.update(record.source for record in records if record.source)
-            progress.unidentified_count += sum(record.source is None for record in records)
-            progress.totals.update(() if page.total is None else [page.total])
-            progress.next_url = page.next_url
-            progress.page_count += 1
-            yield page._replace(records=records)
-            if len(sources) == previous_count:
-                return
+    def _add_mentions(self, completed: _Pass) -> None:
+        sources = np.fromiter(map(hash_text, completed.listed_sources), np.int64)
+        self._mentions = np.concatenate([self._mentions, sources, *completed.mentions])
+        self._mentions.sort()
+        completed.mentions.clear()
+
+    def _confirm_listing(self, on_progress: ProgressCallback) -> None:
+        first, self._unconfirmed_pass = self._unconfirmed_pass, None
+        if first is None:
+            return
+        second = _Pass(_Progress(self._catalog.first_url))
+        for page in second.fetch_pages(self._catalog):
+            on_progress("Confirming", len(second.listed_sources), page.total)
+        self._add_mentions(second)
+        is_continuous = first.progress.is_continuous and second.progress.is_continuous
+        is_same = second.listed_sources == first.listed_sources
+        self.defect = second.find_defect() if is_same or is_continuous else _CHANGE_DEFECT
+
+    def _find_renamings(self, list_sources: Callable[[], set[str]]) -> dict[str, str]:
+        """Return the unshared alias of each source that is published only under it."""
+        pairs = self._database.execute(
+            "SELECT min(source), alias FROM entries WHERE alias NOT IN "
+            "(SELECT source FROM entries WHERE source NOT NULL) "
+            "GROUP BY alias HAVING min(source) = max(source)"
+        ).fetchall()
+        published = list_sources() if pairs else set()
+        return {
+            name: alias for name, alias in pairs if alias in published and name not in published
+        }
+
+    def _write_row(self, stream: IO[bytes], record: Record, source: str, alias: str | None) -> None:
+        line = record.line or b""
+        if alias:
+            line = msgspec.json.encode(msgspec.json.decode(line) | {"source": alias}) + b"\n"
+        stream.write(line)
+        self._valid_sources.add(alias or source)
+        self.truncated_count += record.is_truncated
+        if record.omitted_date:
+            self.omitted_dates.add_example(f"{record.omitted_date} in {source}")
+        if record.omitted_geometry:
+            self.omitted_geometries.add_example(f"{record.omitted_geometry} in {source}")
+
+    def _load_pass(self, version: str) -> _Pass:
+        pages = self._database.execute(
+            "SELECT mentions, progress FROM pages ORDER BY rowid"
+        ).fetchall()
+        if pages:
+            progress = msgspec.msgpack.decode(pages[-1][1], type=_Progress)
+            age = time.time() - progress.start_time
+            is_paged = progress.next_url or progress.page_count > 1
+            if is_paged and progress.version == version and 0 <= age < MAX_RESUME_AGE:
+                resumed = _Pass(progress)
+                resumed.add_records(
+                    map(Record._make, self._database.execute("SELECT * FROM entries"))
+                )
+                resumed.mentions = [np.frombuffer(mentions, np.int64) for mentions, _ in pages]
+                self.resumed_count = len(resumed.listed_sources)
+                return resumed
+        with self._database:
+            self._database.execute("DELETE FROM pages")
+            self._database.execute("DELETE FROM entries")
+        return _Pass(_Progress(self._catalog.first_url, version, time.time()))
 
 
 @dataclass(frozen=True)
@@ -149,52 +274,35 @@ class CatalogCoverage(Coverage):
     listing: Listing = field(kw_only=True)
 
     def describe_kept_rows(self) -> str:
-        reason = self.listing.defect or "their records are invalid"
+        reason = self.listing.defect or "their records are invalid, or only mentioned"
         return f"no harvested record equals them, because {reason}"
 
     def find_covered_rows(
         self, published: RowTable, indices: Indices, split_sources: NDArray[np.uint64]
     ) -> NDArray[np.bool_]:
-        rows = published.read_rows(indices)
-        return np.array([self.listing.may_delete(row.source) for row in rows], np.bool_)
+        return np.array(list(map(self.listing.may_delete, published.read_rows(indices))), np.bool_)
 
 
-@contextlib.contextmanager
-def open_state(key: str, keeps_state: bool) -> Iterator[sqlite3.Connection]:
-    """Open the database of the harvest `key`, exclusively. Delete it if the block succeeds."""
-    cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"))  # noqa: PTH111
-    name = hashlib.sha256(os.fsencode(key)).hexdigest()[:32]
-    path = cache_directory / "topicring" / f"harvest-{name}.sqlite"
-    try:
-        path.parent.mkdir(0o700, parents=True, exist_ok=True)
-    except OSError as error:
-        raise TopicringError(f"{error}; set XDG_CACHE_HOME to a writable directory") from None
-    try:
-        with contextlib.closing(sqlite3.connect(path, timeout=0)) as database:
-            database.executescript("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT")
-            yield database
-            if not keeps_state:
-                path.unlink()
-    except sqlite3.DatabaseError as error:
-        if error.sqlite_errorcode == sqlite3.SQLITE_BUSY:
-            raise TopicringError("another harvest of this publisher is running") from None
-        raise TopicringError(
-            f"cannot use {path}: {error}; nothing was written. Delete that file, or set "
-            "XDG_CACHE_HOME to another directory"
-        ) from None
+def _select_record(records: list[Record]) -> Record:
+    """Return the one of a source's records that includes the others, or else an invalid one.
+
+    A reference yields to a description, and a description inside another entry to a listed one.
+    """
+    if len(records) == 1:
+        return records[0]
+    described = [record for record in records if not record.is_reference]
+    if not described:
+        return max(records, key=lambda record: bool(record.error))
+    described = [record for record in described if record.is_listed] or described
+    fullest = max(described, key=lambda record: len(record.line or b""))
+    if not fullest.line:
+        return fullest
+    fields = _decode_metadata(fullest.line).items()
+    if all(item.line and _decode_metadata(item.line).items() <= fields for item in described):
+        return fullest
+    return Record(fullest.source, error=AMBIGUITY_ERROR)
 
 
-def _find_defect(progress: _Progress, source_count: int) -> str | None:
-    total, record_count = (
-        max(progress.totals, default=0),
-        source_count + progress.unidentified_count,
-    )
-    if len(progress.totals) > 1:
-        return _CHANGE_DEFECT
-    if record_count < total:
-        return f"the catalog has listed only {record_count:,} of its {total:,} records"
-    if progress.next_url and not total:
-        return "a page of the catalog links to another, but has no new record"
-    if progress.unidentified_count:
-        return "a record has no identifier, so it may be any published source"
-    return None
+def _decode_metadata(line: bytes) -> dict[str, object]:
+    metadata: dict[str, object] = msgspec.json.decode(line)["metadata"]
+    return metadata

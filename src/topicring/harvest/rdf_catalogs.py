@@ -3,48 +3,48 @@
 The parser has no network access. The caller has replaced the remote contexts of JSON-LD.
 """
 
-import functools
+import collections
+import itertools
 import re
 from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import pyoxigraph
 
 from topicring.files.formats import InvalidFileError
-from topicring.harvest.datasets import (
-    Dataset,
-    Page,
-    Record,
-    RecordBuilder,
-    format_label,
-    split_interval,
-)
+from topicring.harvest.datasets import AMBIGUITY_ERROR, Dataset, Page, Record, RecordBuilder
+from topicring.harvest.dates import Period, split_interval
 from topicring.harvest.geometry import parse_schema_shape
+from topicring.harvest.repair import ERROR_PROPERTY, JsonLdRepair, RdfXmlRepair, encode_json_ld
+from topicring.harvest.vocabulary import abbreviate_iri, describe_page_link, is_page_link
 
 # Resolves the relative IRIs of a file, whose sources must not depend on its path.
 _FILE_BASE = "file:///topicring-harvest/"
-_PREFIXES = {
-    "www.w3.org/1999/02/22-rdf-syntax-ns#": "rdf",
-    "www.w3.org/2000/01/rdf-schema#": "rdfs",
-    "www.w3.org/2004/02/skos/core#": "skos",
-    "www.w3.org/2006/time#": "time",
-    "www.w3.org/ns/dcat#": "dcat",
-    "www.w3.org/ns/hydra/core#": "hydra",
-    "www.w3.org/ns/locn#": "locn",
-    "purl.org/dc/terms/": "dct",
-    "purl.org/dc/elements/1.1/": "dct",
-    "xmlns.com/foaf/0.1/": "foaf",
-    "schema.org/": "schema",
-    "www.schema.org/": "schema",
-}
-_IRI_PATTERN = re.compile(r"https?://(.*[/#])([^/#]*)")
+_FORMAT_VOCABULARY_PATTERN = re.compile("/(file-type|media-types)/")  # Of the EU and of IANA.
 _DATASET_TYPES = {"dcat:Dataset", "dcat:DatasetSeries", "schema:Dataset"}
 _CATALOG_TYPES = {"dcat:Catalog", "schema:DataCatalog"}
 _MEMBERSHIP = "dcat:dataset", "schema:dataset"
+_INCLUSION = "schema:includedInDataCatalog", "schema:includedDataCatalog"
+# A dataset's series, parts and wholes belong to its publisher, unlike its sources.
+_COMPOSITION = (
+    *("dcat:inSeries", "dcat:seriesMember"),
+    *("dct:hasPart", "dct:isPartOf", "schema:hasPart", "schema:isPartOf"),
+)
+_NEXT_PAGE = "hydra:next", "hydra:nextPage"
+_PREVIOUS_PAGE = "hydra:previous", "hydra:previousPage"
+_IDENTIFIER = "dct:identifier", "schema:identifier"
+_LANDING_PAGE = "dcat:landingPage", "schema:url"
 _TITLE = "dct:title", "schema:name"
 _DESCRIPTION = "dct:description", "schema:description"
 _LICENCE = "dct:license", "schema:license"
 _NAME = "foaf:name", "schema:name", "skos:prefLabel", "rdfs:label", "dct:title"
+_CITATION = frozenset(("rdf:type", "schema:sameAs", *_TITLE, *_IDENTIFIER, *_LANDING_PAGE))
+_TEXTS = frozenset((*_TITLE, *_DESCRIPTION, "dcat:keyword", "schema:keywords"))
+# Turtle has no structure that shows where the record with an error ends.
+_REPAIRS: dict[str, type[JsonLdRepair | RdfXmlRepair]] = {
+    "jsonld": JsonLdRepair,
+    "rdf": RdfXmlRepair,
+}
 
 
 class _Literal(NamedTuple):
@@ -53,6 +53,7 @@ class _Literal(NamedTuple):
 
 
 _Term = str | _Literal  # A string is an IRI, or "_:" and the label of a blank node.
+_EMPTY_LITERALS = {_Literal(None, ""), _Literal(None, "false")}
 
 
 class _Graph:
@@ -61,84 +62,203 @@ class _Graph:
         self._nodes: dict[_Term, dict[str, list[_Term]]] = {}
         for quad in quads:
             properties = self._nodes.setdefault(_convert_term(quad.subject), {})
-            values = properties.setdefault(_abbreviate_iri(quad.predicate.value), [])
+            values = properties.setdefault(abbreviate_iri(quad.predicate.value), [])
             values.append(_convert_term(quad.object))
 
     def read_page(self) -> Page:
-        members = self._find_objects(self._nodes, *_MEMBERSHIP)
         datasets = dict.fromkeys(self._find_typed_nodes(_DATASET_TYPES))
+        members = dict.fromkeys(self._find_all_objects(self._nodes, *_MEMBERSHIP))
+        topics = self._find_objects(
+            self._find_objects(self._nodes, "dcat:record"), "foaf:primaryTopic"
+        )
+        members |= dict.fromkeys(node for node in topics if node in datasets)
         if not (members or datasets or self._find_typed_nodes(_CATALOG_TYPES)):
             raise InvalidFileError("it has no Dataset and no catalog of DCAT or schema.org")
-        # A dataset that another only cites, as its origin for example, is not in the catalog.
+        datasets = members | datasets
+        next_urls = self._read_values(self._nodes, *_NEXT_PAGE)
+        if len(next_urls) > 1:
+            raise InvalidFileError(f"it links to several next pages: {next_urls[:2]}")
+        errors, defect = self._assign_errors(datasets)
+        totals = self._read_values(self._nodes, "hydra:totalItems")
+        for text in totals:
+            if not re.fullmatch("[0-9]{1,18}", text):
+                defect, totals = f"the catalog's total {text!r:.80} is no integer", []
+        return Page(
+            self._build_records(datasets, members, errors),
+            max(map(int, totals), default=None),
+            next(iter(next_urls), None),
+            self._list_mentions(),
+            defect or self._find_unread_link(datasets, bool(next_urls)),
+            next((name for name in _PREVIOUS_PAGE if self._read_values(self._nodes, name)), None),
+            _format_terms(self._find_typed_nodes({"dcat:DataService"})),
+        )
+
+    def _build_records(
+        self, datasets: dict[_Term, None], members: dict[_Term, None], errors: dict[_Term, str]
+    ) -> Iterator[Record]:
+        """A dataset that another only cites, as its origin for example, is not in the catalog."""
         cited = {
             term
             for node in datasets
-            for terms in self._nodes[node].values()
+            for terms in self._nodes.get(node, {}).values()
             for term in terms
-            if term != node and term in datasets and not self._find_objects([term], *_DESCRIPTION)
+            if term != node and term in datasets and term not in members
         }
-        nodes = dict.fromkeys([*members, *(node for node in datasets if node not in cited)])
-        totals = self._read_values(self._nodes, "hydra:totalItems")
-        next_urls = self._read_values(self._nodes, "hydra:next", "hydra:nextPage")
-        if len(next_urls) > 1:
-            raise InvalidFileError(f"it links to several next pages: {next_urls[:2]}")
-        total = max(
-            (int(text) for text in totals if re.fullmatch("[0-9]{1,18}", text)), default=None
-        )
-        return Page(map(self._build_record, nodes), total, next(iter(next_urls), None))
+        catalogs = {
+            *self._read_values([node for node in datasets if node not in cited], *_INCLUSION),
+            *_format_terms(
+                [node for node in self._nodes if self._find_objects([node], *_MEMBERSHIP)]
+            ),
+        }
+        related = set(self._find_all_objects(datasets, *_COMPOSITION))
+        series = set(self._find_typed_nodes({"dcat:DatasetSeries"}))
+        for node in datasets:
+            is_member = node in members or bool(
+                catalogs & {*self._read_values([node], *_INCLUSION)}
+            )
+            # Without a list of members, only a description tells a record from a citation.
+            is_implied = not members and (
+                node not in cited or not _CITATION.issuperset(self._nodes[node])
+            )
+            is_listed = is_member or (is_implied and node not in series)
+            for record in self._read_dataset(node, errors.get(node)):
+                is_own = is_member or is_implied or (node in related and not record.is_reference)
+                if node not in cited or (record.source and is_own):
+                    yield record._replace(is_listed=is_listed)
+                elif record.source:
+                    yield Record(record.source, is_listed=False, is_reference=True)
 
-    def _build_record(self, node: _Term) -> Record:
+    def _read_dataset(self, node: _Term, error: str | None) -> list[Record]:
+        """Return one record, or an invalid one for each title if several were merged."""
         dataset = self._convert_dataset([node])
-        sources = _format_terms([node]) or self._read_values(
-            [node], "dct:identifier", "dcat:landingPage", "schema:url", "schema:identifier"
+        identifiers, aliases = _format_terms([node]), []
+        if not identifiers:
+            identifiers = self._read_values([node], *_IDENTIFIER) + dataset.urls
+            aliases = [] if self._find_objects([node], "dct:identifier") else dataset.urls[:1]
+        titles: list[str | None] = [next(iter(dataset.titles), None)]
+        if self._is_merged(node):
+            error, titles = AMBIGUITY_ERROR, list(dict.fromkeys(dataset.titles))
+        content = InvalidFileError(error) if error else dataset
+        records = [
+            self._builder.build_record(identifiers, "a dataset", title, content) for title in titles
+        ]
+        if not (dataset.titles or error):
+            return [records[0]._replace(is_reference=True)]
+        return [records[0].add_alias(aliases[0])] if aliases and not error else records
+
+    def _is_merged(self, node: _Term) -> bool:
+        """RDF merges the descriptions that have one IRI, as after a record was copied.
+
+        A dataset may have two titles, or be described twice, so one of these alone is no evidence.
+        """
+        titles = self._find_objects([node], *_TITLE)
+        if len(titles) < 2 or not _has_repeated_language(titles):
+            return False
+        types = self._find_objects([node], "rdf:type")
+        if len(set(types)) < len(types) and _has_repeated_language(set(titles)):
+            return True
+        return _has_repeated_language(set(self._find_objects([node], *_DESCRIPTION))) or any(
+            len(self._read_values([node], *names)) > 1 for names in (_LANDING_PAGE, _LICENCE)
         )
-        label = format_label("a dataset", next(iter(dataset.titles), None))
-        return self._builder.build_record(next(iter(sources), None), label, dataset)
+
+    def _assign_errors(self, datasets: dict[_Term, None]) -> tuple[dict[_Term, str], str | None]:
+        """Return the error of each dataset that lost a value to a repair, and one of no dataset."""
+        nodes = [node for node, properties in self._nodes.items() if ERROR_PROPERTY in properties]
+        errors = {node: self._read_values([node], ERROR_PROPERTY)[0] for node in nodes}
+        parents: dict[_Term, list[_Term]] = {}
+        for node, properties in self._nodes.items() if errors else ():
+            for term in itertools.chain.from_iterable(properties.values()):
+                parents.setdefault(term, []).append(node)
+        catalogs, defect = set(self._find_typed_nodes(_CATALOG_TYPES) if errors else ()), None
+        for node in nodes:  # It grows by the parents.
+            if node in datasets:
+                continue
+            if node in catalogs or node not in parents:
+                defect = errors[node]
+                continue
+            for parent in parents[node]:
+                if parent not in errors:
+                    errors[parent] = errors[node]
+                    nodes.append(parent)
+        return errors, defect
+
+    def _find_unread_link(self, datasets: dict[_Term, None], has_next_url: bool) -> str | None:
+        """Describe a link to a page or a sub-catalog that may have more datasets."""
+        for node in self._find_objects(self._nodes, "dcat:catalog"):
+            if not self._find_objects(
+                [node], *_MEMBERSHIP, "dcat:record", "dcat:service", "dcat:catalog"
+            ):
+                return f"the sub-catalog {_format_terms([node])!r:.200} does not list its datasets"
+        names = {name for node in self._nodes if node not in datasets for name in self._nodes[node]}
+        # DCAT's own links are between the datasets of a series.
+        for name in sorted(names - {*_PREVIOUS_PAGE, "dcat:next", "dcat:prev"}):
+            if is_page_link(name) and not (has_next_url and name in _NEXT_PAGE):
+                nodes = (node for node in self._nodes if node not in datasets)
+                if not set(self._find_objects(nodes, name)) <= _EMPTY_LITERALS:
+                    return describe_page_link(name)
+        return None
+
+    def _list_mentions(self) -> Iterator[str]:
+        """Yield every IRI and text, except those that are known to be no identifier."""
+        yield from _format_terms(list(self._nodes))
+        for properties in self._nodes.values():
+            yield from _format_terms(
+                [term for name in properties.keys() - _TEXTS for term in properties[name]]
+            )
 
     def _convert_dataset(self, nodes: list[_Term]) -> Dataset:
         distributions = self._find_objects(nodes, "dcat:distribution", "schema:distribution")
         keywords = self._read_names(nodes, "schema:keywords")
         if len(keywords) == 1:  # schema.org allows one text with commas.
             keywords = list(filter(None, map(str.strip, keywords[0].split(","))))
-        starts, ends = self._read_periods(nodes)
-        format_properties = "dct:format", "dcat:mediaType", "schema:encodingFormat"
         return Dataset(
             titles=self._read_texts(nodes, *_TITLE),
             descriptions=self._read_texts(nodes, *_DESCRIPTION),
             keywords=self._read_texts(nodes, "dcat:keyword") or keywords,
-            urls=self._read_values(nodes, "dcat:landingPage", "schema:url"),
+            urls=self._read_values(nodes, *_LANDING_PAGE),
             organizations=self._read_names(
                 nodes, "dct:publisher", "schema:publisher", "schema:creator"
             ),
             licences=self._read_values(nodes, *_LICENCE)
             or self._read_values(distributions, *_LICENCE),
             formats=[
-                text
-                for node in (*nodes, *distributions)
-                for text in self._read_values([node], *format_properties, "schema:fileFormat")
+                text for node in (*nodes, *distributions) for text in self._read_formats(node)
             ],
             issued=self._read_values(
                 nodes, "dct:issued", "schema:datePublished", "schema:dateCreated"
             ),
             modified=self._read_values(nodes, "dct:modified", "schema:dateModified"),
-            temporal_start=starts,
-            temporal_end=ends,
+            periods=list(self._read_periods(nodes)),
             geometries=list(self._read_geometries(nodes)),
         )
 
-    def _read_periods(self, nodes: list[_Term]) -> tuple[list[str], list[str]]:
-        """Return the starts and the ends."""
-        periods = self._find_objects(nodes, "dct:temporal", "schema:temporalCoverage")
-        intervals = [split_interval(term.text) for term in periods if isinstance(term, _Literal)]
+    def _read_formats(self, node: _Term) -> Iterator[str]:
+        """The IRI of a format names it only if the node has no value, or is in a vocabulary."""
+        names = "dct:format", "dcat:mediaType", "schema:encodingFormat", "schema:fileFormat"
+        for term in self._find_objects([node], *names):
+            texts = _format_terms([term])
+            if not any(map(_FORMAT_VOCABULARY_PATTERN.search, texts)):
+                labels = self._read_values([term], "schema:url", "schema:value", "rdf:value")
+                texts = (labels or self._read_texts([term], *_NAME))[:1] or texts
+            yield from texts
 
-        def read_times(name: str, instant_name: str) -> list[str]:
-            instants = self._find_objects(periods, f"time:{instant_name}")
-            return self._read_values(periods, f"dcat:{name}", f"schema:{name}") or (
-                self._read_values(instants, "time:inXSDDate", "time:inXSDDateTime")
+    def _read_periods(self, nodes: list[_Term]) -> Iterator[Period]:
+        def read_times(period: _Term, name: str, instant_name: str) -> list[str]:
+            instants = self._find_objects([period], f"time:{instant_name}")
+            return (
+                self._read_values([period], f"dcat:{name}", f"schema:{name}")
+                or self._read_values(instants, "time:inXSDDate", "time:inXSDDateTime")
+                or [""]
             )
 
-        starts = read_times("startDate", "hasBeginning") + [start for start, _ in intervals]
-        return starts, read_times("endDate", "hasEnd") + [end for _, end in intervals]
+        for period in self._find_objects(nodes, "dct:temporal", "schema:temporalCoverage"):
+            if isinstance(period, _Literal):
+                yield split_interval(period.text)
+                continue
+            starts = read_times(period, "startDate", "hasBeginning")
+            ends = read_times(period, "endDate", "hasEnd")
+            yield from (Period(start, ends[0]) for start in starts)
+            yield from (Period(starts[0], end) for end in ends[1:])
 
     def _read_geometries(self, nodes: list[_Term]) -> Iterator[object]:
         places = self._find_objects(nodes, "dct:spatial", "schema:spatialCoverage")
@@ -157,8 +277,11 @@ class _Graph:
         return [
             node
             for node, properties in self._nodes.items()
-            if not types.isdisjoint(map(_abbreviate_iri, properties.get("rdf:type", ())))
+            if not types.isdisjoint(map(abbreviate_iri, map(str, properties.get("rdf:type", ()))))
         ]
+
+    def _find_all_objects(self, nodes: Iterable[_Term], *properties: str) -> list[_Term]:
+        return [term for name in properties for term in self._find_objects(nodes, name)]
 
     def _find_objects(self, nodes: Iterable[_Term], *properties: str) -> list[_Term]:
         """Return the values of the first of `properties` that one of `nodes` has."""
@@ -192,15 +315,44 @@ class _Graph:
         return self._builder.select_language(sorted(literals, key=lambda literal: literal.text))
 
 
-def parse_rdf(data: bytes, extension: str, url: str | None, builder: RecordBuilder) -> Page:
-    """`extension` names the syntax of `data`, which was downloaded from `url` or is a file."""
+def parse_rdf(document: Any, extension: str, url: str | None, builder: RecordBuilder) -> Page:
+    """`extension` names the syntax of `document`, which was downloaded from `url` or is a file.
+
+    JSON-LD is a decoded value, and any other syntax is bytes.
+    """
     syntax = pyoxigraph.RdfFormat.from_extension(extension)
-    try:
+
+    def parse_quads(data: bytes) -> Iterator[pyoxigraph.Quad]:
         # Catalogs often have an invalid IRI, such as a download's URL with a space.
-        quads = pyoxigraph.parse(data, syntax, base_iri=url or _FILE_BASE, lenient=True)
-        return _Graph(quads, builder).read_page()
-    except (SyntaxError, ValueError) as error:
+        return pyoxigraph.parse(data, syntax, base_iri=url or _FILE_BASE, lenient=True)
+
+    def is_valid(data: bytes) -> bool:
+        try:
+            collections.deque(parse_quads(data), maxlen=0)
+        except (SyntaxError, ValueError):
+            return False
+        return True
+
+    try:
+        try:
+            data = encode_json_ld(document) if extension == "jsonld" else document
+            graph = _Graph(parse_quads(data), builder)
+        except (SyntaxError, ValueError):
+            if extension not in _REPAIRS:
+                raise
+            graph = _Graph(
+                parse_quads(_REPAIRS[extension](is_valid).repair_document(document)), builder
+            )
+    except (SyntaxError, ValueError, RecursionError) as error:
         raise InvalidFileError(f"it is not valid {syntax and syntax.name}: {error}") from None
+    return graph.read_page()
+
+
+def _has_repeated_language(terms: Iterable[_Term]) -> bool:
+    languages = [
+        term.language for term in terms if isinstance(term, _Literal) and term.text.strip()
+    ]
+    return len(set(languages)) < len(languages)
 
 
 def _convert_term(term: object) -> _Term:
@@ -221,9 +373,3 @@ def _format_terms(terms: list[_Term]) -> list[str]:
         if not _is_blank(term)
     )
     return list(filter(None, texts))
-
-
-@functools.lru_cache(maxsize=1024)
-def _abbreviate_iri(iri: _Term) -> str:
-    match = _IRI_PATTERN.fullmatch(iri) if isinstance(iri, str) else None
-    return f"{_PREFIXES.get(match[1], match[1])}:{match[2]}" if match else ""

@@ -14,6 +14,7 @@ from topicring.harvest import documents
 from topicring.harvest.catalogs import FileCatalog
 from topicring.harvest.datasets import RecordBuilder
 from topicring.harvest.geometry import compute_bounding_box
+from topicring.harvest.vocabulary import NAMESPACES
 
 SAMPLES = {path.name: path.read_bytes() for path in (Path(__file__).parent / "catalogs").iterdir()}
 EXPECTED_METADATA = {
@@ -35,10 +36,15 @@ EXPECTED_METADATA = {
 }
 
 
+def build_period(start, end):
+    return {"temporal_start": start, "temporal_end": end}
+
+
 def read_records(data, language="en", max_metadata_bytes=16_384):
     data = data if isinstance(data, bytes) else json.dumps(data).encode()
     catalog = FileCatalog(io.BytesIO(data), RecordBuilder(language, max_metadata_bytes))
-    return list(catalog.fetch_page(catalog.first_url).records)
+    records = catalog.fetch_page(catalog.first_url).records
+    return [record for record in records if record.line or record.error]
 
 
 def read_metadata(data, **options):
@@ -91,6 +97,33 @@ def test_language_selects_the_texts():
         ({"issued": 2020, "modified": "R/P1D"}, {"issued": "2020"}, None),
         ({"temporal": "R/2020-01-15/P1Y"}, {"temporal_start": "2020-01-15"}, None),
         ({"temporal": "../2020-01"}, {"temporal_end": "2020-01"}, None),
+        (
+            {"issued": "20201117", "modified": "2020-W01-1"},
+            {"issued": "2020-11-17", "modified": "2019-12-30"},
+            None,
+        ),
+        (
+            {"issued": "2020-060", "modified": "20200101T0100+02"},
+            {"issued": "2020-02-29", "modified": "2019-12-31T23:00:00Z"},
+            None,
+        ),
+        ({"temporal": "2010-01-31/P1Y1M"}, build_period("2010-01-31", "2011-02-28"), None),
+        (
+            {"temporal": "PT36H/2010-01-02T12:00Z"},
+            build_period("2010-01-01T00:00:00Z", "2010-01-02T12:00:00Z"),
+            None,
+        ),
+        ({"temporal": "R3/2010-01-01/P1W"}, build_period("2010-01-01", "2010-01-22"), None),
+        ({"temporal": "2010-01-01/03-31"}, build_period("2010-01-01", "2010-03-31"), None),
+        ({"temporal": ["2020", "2019/2020-06"]}, build_period("2019", "2020"), None),
+        ({"temporal": ["2000/2005", "2010/.."]}, {"temporal_start": "2000"}, None),
+        (
+            {"temporal": [{"endDate": "2005"}, {"startDate": "2001", "endDate": "2002"}]},
+            {"temporal_end": "2005"},
+            None,
+        ),
+        ({"temporal": ["2000/2005", "2010/now"]}, {"temporal_start": "2000"}, "'now'"),
+        ({"temporal": "2010-01-01/P0.5Y"}, {"temporal_start": "2010-01-01"}, "'P0.5Y'"),
         ({"temporal": "2020/01/15"}, {}, "'2020/01/15'"),
         ({"issued": "01/02/2020"}, {}, "'01/02/2020'"),
         ({"issued": "2020-02-30"}, {}, "'2020-02-30'"),
@@ -104,10 +137,89 @@ def test_date_in_another_form_is_omitted_and_named(fields, expected, omitted_dat
 
 def test_ckan_schema_for_dcat_has_its_coverage_in_lists():
     package = {"id": "a", "title": "Cod", "spatial_coverage": [{"geom": {"coordinates": [1, 2]}}]}
-    package["temporal_coverage"] = [{"start": "2001", "end": "2002"}, {"start": "1999"}]
+    package["temporal_coverage"] = [
+        {"start": "2001", "end": "2002"},
+        {"start": "1999", "end": "2000"},
+    ]
     metadata = read_metadata({"success": True, "result": {"count": 1, "results": [package]}})["a"]
     assert (metadata["temporal_start"], metadata["temporal_end"]) == ("1999", "2002")
     assert metadata["bbox"] == {"west": 1, "south": 2, "east": 1, "north": 2}
+
+
+@pytest.mark.parametrize(
+    ("language", "tags", "expected"),
+    [
+        ("en", ["de", "en_GB"], "en_GB"),
+        ("en-GB", ["de", "en", "en-US"], "en"),
+        ("pt_BR", ["pt", "pt-BR"], "pt-BR"),
+        ("en-GB", ["de", "en-US"], "en-US"),
+        ("en", ["de", None], None),
+        ("en", ["enm", "de"], "de"),
+    ],
+)
+def test_closest_language_is_first(language, tags, expected):
+    texts = RecordBuilder(language, 1_024).select_language((tag, str(tag)) for tag in tags)
+    assert texts[0] == str(expected)
+
+
+def test_ckan_keywords_are_translated():
+    package = {"id": "a", "title": "Cod", "tags": [{"name": "fish"}]}
+    package["tags_translated"] = {"en": ["fish"], "de": ["Fisch"]}
+    document = {"success": True, "result": {"count": 1, "results": [package]}}
+    assert read_metadata(document, language="de")["a"]["keywords"] == ["Fisch"]
+
+
+def test_objects_of_dcat_us_3_are_read_as_it_defines_them():
+    entry = {
+        "identifier": {"@type": "Identifier", "notation": "a"},
+        "title": {"@value": "Cod", "@language": "en"},
+        "landingPage": {"@type": "Document", "title": "Home", "accessURL": "https://a.example"},
+        "spatial": [{"@type": "Location", "geometry": "POINT(1 2)"}, {"prefLabel": "Norway"}],
+        "temporal": [{"@type": "PeriodOfTime", "startDate": "2001", "endDate": "2002"}],
+    }
+    expected = {"title": "Cod", "url": "https://a.example", **build_period("2001", "2002")}
+    expected["bbox"] = {"west": 1, "south": 2, "east": 1, "north": 2}
+    assert read_metadata({"dataset": [entry]}) == {"a": expected}
+
+
+@pytest.mark.parametrize(
+    ("iri", "statement", "expected"),
+    [
+        ("resource/format", 'rdf:value "text/csv"', "CSV"),
+        ("resource/format", 'rdfs:label "CSV"', "CSV"),
+        (
+            "http://publications.europa.eu/resource/authority/file-type/XLS",
+            'rdfs:label "Excel"',
+            "XLS",
+        ),
+    ],
+)
+def test_format_may_be_a_node(iri, statement, expected):
+    prefixes = "".join(f"@prefix {name}: <{NAMESPACES[name]}> ." for name in NAMESPACES)
+    data = (
+        f'{prefixes} <a> a dcat:Dataset; dct:title "Cod"; dct:format <{iri}>. <{iri}> {statement}.'
+    )
+    assert read_metadata(data.encode())["a"]["formats"] == [expected]
+
+
+@pytest.mark.parametrize(
+    ("spatial", "expected"),
+    [
+        ("POINT(200 10)", "'POINT(200 10)'"),
+        ("500,60,510,61", "'500,60,510,61'"),
+        ("Oslo (Norway)", None),
+    ],
+)
+def test_unread_geometry_is_named(spatial, expected):
+    (record,) = read_records([{"identifier": "a", "title": "Cod", "spatial": spatial}])
+    assert record.omitted_geometry == expected
+
+
+def test_empty_xml_literal_is_no_value():
+    element = b'<dct:rights rdf:parseType="Literal"/><dct:description'
+    data = SAMPLES["dcat.rdf"].replace(b"<dct:description", element)
+    assert element in data
+    assert read_metadata(data) == EXPECTED_METADATA
 
 
 def test_json_ld_may_have_a_list_and_a_null_id():
@@ -131,6 +243,8 @@ def test_relative_iri_of_a_file_stays_relative():
     [
         ({"identifier": "a", "title": " "}, "a", "no title"),
         ({"identifier": "a", "title": 7}, "a", "'title' must be text"),
+        ({"identifier": "a", "title": {"@type": "Text"}}, "a", "'title' must be text"),
+        ({"identifier": "N/A", "title": "Cod"}, None, "record 1 'Cod': it has no identifier"),
         ({"identifier": "a", "title": "\ud800"}, "a", "surrogate"),
         ({"identifier": "a", "title": "Cod", "distribution": [7]}, "a", "in 'distribution'"),
         ({"identifier": "a", "title": "Cod", "license": "x" * 20_000}, "a", "even if truncated"),
@@ -173,7 +287,7 @@ def test_large_record_is_truncated_to_the_limit(limit):
     ],
 )
 def test_bounding_box(geometries, expected):
-    box = compute_bounding_box(geometries)
+    box = compute_bounding_box(geometries, [])
     assert (box and tuple(box.values())) == expected
 
 

@@ -1,0 +1,160 @@
+"""Confines a value that the RDF parser rejects to the node that has it.
+
+The parser reads a document as a whole. After it has failed, each part is parsed alone. A part that
+still fails is removed, and its node gets `ERROR_PROPERTY`. If the part may have described other
+nodes, a node without a parent gets that property too, so the document proves no absence.
+"""
+
+import json
+import reprlib
+from collections.abc import Callable
+from typing import Any
+from xml.etree import ElementTree
+
+from topicring.harvest.vocabulary import NAMESPACES
+
+ERROR_PROPERTY = "urn:topicring:error"
+
+_RDF = f"{{{NAMESPACES['rdf']}}}"
+_NODE_KEYS = frozenset(("@id", "id", "@type", "type"))
+
+Validator = Callable[[bytes], bool]  # Returns whether the parser accepts a document.
+
+
+def encode_json_ld(document: Any) -> bytes:
+    """Raise ValueError for NaN or a lone surrogate."""
+    return json.dumps(document, ensure_ascii=False, allow_nan=False).encode()
+
+
+class JsonLdRepair:
+    def __init__(self, is_valid: Validator) -> None:
+        self._is_valid = is_valid
+        self._errors: list[str] = []  # Those that belong to no node.
+
+    def repair_document(self, document: Any) -> bytes:
+        if isinstance(document, dict) and not self._accepts_value([document.get("@context", [])]):
+            return encode_json_ld(document)  # Nothing can be read without its context.
+        self._errors += self._repair_value(nodes := [document], [])
+        return encode_json_ld([*nodes, {ERROR_PROPERTY: self._errors}])
+
+    def _accepts_value(self, contexts: list[Any], value: object = None) -> bool:
+        flat = [item for part in contexts for item in (part if isinstance(part, list) else [part])]
+        try:
+            return self._is_valid(encode_json_ld({"@context": flat, ERROR_PROPERTY: value}))
+        except ValueError:
+            return False
+
+    def _repair_value(self, value: Any, contexts: list[Any]) -> list[str]:
+        """Return the errors that the enclosing node must get."""
+        if isinstance(value, dict) and "@value" not in value:
+            return self._repair_object(value, contexts)
+        if not isinstance(value, list):
+            return []
+        errors, items = [], []
+        for item in value:
+            if not self._accepts_value(contexts, item):
+                errors += self._repair_value(item, contexts)
+                if not self._accepts_value(contexts, item):
+                    errors.append(self._describe_removal("a list", item))
+                    continue
+            items.append(item)
+        value[:] = items
+        return errors
+
+    def _repair_object(self, fields: dict[str, Any], contexts: list[Any]) -> list[str]:
+        errors, remaining = [], dict(fields)
+        fields.clear()
+        # A key can be invalid only beside another, so each is added to those that were accepted.
+        for key in sorted(
+            remaining, key=lambda key: (key != "@context", _has_node(remaining[key]))
+        ):
+            fields[key] = value = remaining[key]
+            if self._accepts_value(contexts, fields):
+                continue
+            if key != "@context":
+                errors += self._repair_value(value, [*contexts, fields.get("@context", [])])
+            if not self._accepts_value(contexts, fields):
+                errors.append(self._describe_removal(repr(key), fields.pop(key)))
+        if not errors or _NODE_KEYS.isdisjoint(remaining):
+            return errors  # It may be a language map, which can have no property.
+        fields[ERROR_PROPERTY] = errors
+        return []
+
+    def _describe_removal(self, location: str, value: object) -> str:
+        error = f"{reprlib.repr(value)} in {location:.100} is not valid JSON-LD"
+        if _has_node(value):
+            self._errors.append(error)
+        return error
+
+
+def _has_node(value: object) -> bool:
+    if isinstance(value, list):
+        return any(map(_has_node, value))
+    return isinstance(value, dict) and "@value" not in value
+
+
+class RdfXmlRepair:
+    def __init__(self, is_valid: Validator) -> None:
+        self._is_valid = is_valid
+        self._orphan = ElementTree.Element(f"{_RDF}Description")  # Has the errors of no node.
+
+    def repair_document(self, data: bytes) -> bytes:
+        """The caller has checked the entities of `data`."""
+        root = ElementTree.fromstring(data)
+        if root.tag != f"{_RDF}RDF":
+            root = _wrap_element(root, "RDF")
+        for node in list(root):
+            if not self._repair_node(node):
+                root.remove(node)
+                _add_error(self._orphan, node)
+        root.append(self._orphan)
+        return _encode_element(root)
+
+    def _repair_node(self, node: ElementTree.Element) -> bool:
+        """Return whether `node` is valid afterwards."""
+        if self._accepts_node(node):
+            return True
+        self._repair_properties(node)
+        return self._accepts_node(node)
+
+    def _repair_properties(self, node: ElementTree.Element) -> None:
+        if (node.text or "").strip() or any((child.tail or "").strip() for child in node):
+            node.text = None
+            for child in node:
+                child.tail = None
+            _add_error(node, node)
+        for child in list(node):
+            if self._accepts_node(_wrap_element(child, "Description")):
+                continue
+            parse_type = child.get(f"{_RDF}parseType")
+            if parse_type == "Literal" and not (len(child) or (child.text or "").strip()):
+                node.remove(child)  # It is valid, and has no value.
+                continue
+            if parse_type == "Resource":
+                self._repair_properties(child)
+            elif parse_type != "Literal":
+                for nested_node in child:
+                    self._repair_node(nested_node)
+            if not self._accepts_node(_wrap_element(child, "Description")):
+                node.remove(child)
+                _add_error(node, child)
+                if any(element.get(f"{_RDF}about") for element in child.iter()):
+                    _add_error(self._orphan, child)
+
+    def _accepts_node(self, node: ElementTree.Element) -> bool:
+        return self._is_valid(_encode_element(_wrap_element(node, "RDF")))
+
+
+def _wrap_element(element: ElementTree.Element, name: str) -> ElementTree.Element:
+    parent = ElementTree.Element(f"{_RDF}{name}")
+    parent.append(element)
+    return parent
+
+
+def _encode_element(element: ElementTree.Element) -> bytes:
+    return ElementTree.tostring(element, "unicode").encode()
+
+
+def _add_error(node: ElementTree.Element, invalid_element: ElementTree.Element) -> None:
+    error = ElementTree.SubElement(node, "{urn:topicring:}error")
+    error.text = f"the element {invalid_element.tag.rpartition('}')[2]!r:.100} is not valid RDF/XML"

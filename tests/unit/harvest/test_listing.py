@@ -1,0 +1,203 @@
+"""Which entries are records, and when a listing proves an absence."""
+
+import contextlib
+import sqlite3
+
+import pytest
+
+from tests.support.catalog_server import SEARCH_PATH, TURTLE_PREFIXES, CatalogServer, build_package
+from tests.unit.harvest.mirror import Mirror, encode_document
+from topicring.files.formats import InvalidFileError
+from topicring.harvest import download
+from topicring.harvest.datasets import AMBIGUITY_ERROR
+from topicring.harvest.state import open_state
+
+CONTEXT = {"@context": "https://schema.org"}
+ENTRY = {"identifier": "a", "title": "Cod"}
+TURTLE = TURTLE_PREFIXES + '<a> a dcat:Dataset; dct:title "Cod". <c> dcat:dataset <a>. '
+
+
+@pytest.fixture
+def server():
+    with CatalogServer(map(build_package, range(12)), 4) as server:
+        yield server
+
+
+@pytest.fixture
+def mirror():
+    mirror = Mirror()
+    mirror.metadata["old"] = {"title": "Old"}
+    return mirror
+
+
+def build_dataset(source, **fields):
+    return {"@type": "Dataset", "@id": source, "name": f"Name of {source}"} | fields
+
+
+def build_catalog(*datasets):
+    return CONTEXT | {"@type": "DataCatalog", "dataset": datasets}
+
+
+@pytest.mark.parametrize(
+    ("document", "defect"),
+    [
+        ({"dataset": [ENTRY], "links": [{"rel": "next", "href": "?page=2"}]}, "'next'"),
+        ({"dataset": [ENTRY], "pagination": {"next_page": 2}}, "'next_page'"),
+        ({"dataset": [ENTRY], "meta": {"total": 2}}, "only 1 of its 2"),
+        ({"dataset": [ENTRY], "catalog": ["https://coast.example/data.json"]}, "sub-catalog"),
+        (TURTLE + "<c> dcat:catalog <coast>.", "sub-catalog"),
+        (TURTLE + "<c> <http://www.w3.org/ns/ldp#nextPage> <2>.", "nextPage"),
+        (TURTLE + "<c> hydra:previous <1>.", "previous"),
+        (TURTLE + '<c> hydra:totalItems "1,000".', "no integer"),
+        (TURTLE + '<c> hydra:totalItems 2. <s> a dcat:DatasetSeries; dct:title "S".', "only 1 of"),
+        (
+            build_catalog(build_dataset("a")) | {"hasPart": {"@set": [{"@id": "old"}], "b": 1}},
+            "JSON-LD",
+        ),
+        ([CONTEXT | build_dataset("a"), CONTEXT | {"@type": None, "url": "b"}], "'@type'"),
+    ],
+)
+def test_listing_with_an_unread_part_withdraws_nothing(mirror, document, defect):
+    assert defect in mirror.harvest_file(document).defect
+    assert {"a", "old"} <= mirror.metadata.keys()
+
+
+@pytest.mark.parametrize(
+    "document",
+    [
+        {"dataset": [ENTRY | {"keyword": ["old"], "next": "b"}], "next": None, "total": 1},
+        TURTLE + '<a> dcat:keyword "old"; dcat:next <b>. <c> hydra:next "".',
+    ],
+)
+def test_keyword_or_empty_link_prevents_no_withdrawal(mirror, document):
+    assert mirror.harvest_file(document).defect is None
+    assert list(mirror.metadata) == ["a"]
+
+
+def test_cited_dataset_is_no_record_but_a_part_is(mirror):
+    origin, part = (build_dataset(source, description="Hourly.") for source in ("other", "part"))
+    parts = [part, {"@type": "Dataset", "name": "Winter", "description": "Hourly."}]
+    listing = mirror.harvest_file(
+        build_catalog(build_dataset("a", isBasedOn=origin, hasPart=parts))
+    )
+    assert sorted(mirror.metadata) == ["a", "part"]
+    assert (listing.invalid_records, listing.cited_datasets.example) == ([], "other")
+
+
+@pytest.mark.parametrize(
+    "document",
+    [
+        build_catalog(build_dataset("a"), build_dataset("a", name="Old")),
+        build_catalog(
+            *(build_dataset("a", name="Old", license=name) for name in ("CC0", "closed"))
+        ),
+        TURTLE + '<a> a dcat:Dataset; dct:title "Old".',
+        {"dataset": [ENTRY, ENTRY | {"title": "Old"}]},
+        {"dataset": [ENTRY, ENTRY | {"title": "Old", "keyword": 7}]},
+    ],
+)
+def test_records_with_one_identifier_keep_both_published_versions(mirror, document):
+    mirror.metadata |= {"a": {"title": "Cod"}, "deleted": {"title": "Ice"}}
+    assert mirror.harvest_file(document).invalid_records == [("a", AMBIGUITY_ERROR)]
+    assert mirror.metadata == {"a": {"title": "Cod"}, "old": {"title": "Old"}}
+
+
+def test_dataset_may_have_two_names_or_be_described_twice(mirror):
+    datasets = (
+        build_dataset("a", name=["Cod", "Torsk"]),
+        build_dataset("b", hasPart=build_dataset("c")),
+    )
+    assert mirror.harvest_file(build_catalog(*datasets, build_dataset("c"))).invalid_records == []
+    assert sorted(mirror.metadata) == ["a", "b", "c"]
+
+
+def test_identifier_is_the_source_unless_the_landing_page_is_published(mirror):
+    datasets = [
+        {"@type": "Dataset", "name": "Cod", "identifier": identifier, "url": url}
+        for identifier, url in [("a", "shared"), ("b", "shared"), ("c", "old"), ("d", "new")]
+    ]
+    mirror.harvest_file(build_catalog(*datasets))
+    assert sorted(mirror.metadata) == ["a", "b", "d", "old"]
+
+
+def test_page_with_only_services_does_not_end_the_listing(server, mirror):
+    for index in range(2):
+        page = f"{TURTLE_PREFIXES} <> a dcat:Catalog; hydra:next <{index + 1}.ttl>."
+        page += f"<s{index}> a dcat:DataService."
+        server.responses[f"/{index}.ttl"] = [(200, {}, page.encode())]
+    server.responses["/2.ttl"] = [(200, {}, TURTLE.encode())]
+    mirror.harvest_url(f"{server.url}/0.ttl")
+    assert list(mirror.metadata) == [f"{server.url}/a"]
+
+
+def test_loop_of_pages_ends_and_withdraws_nothing(server, mirror):
+    server.responses["/0.ttl"] = [(200, {"Link": "<0.ttl>; rel=next"}, TURTLE.encode())]
+    assert "no new record" in mirror.harvest_url(f"{server.url}/0.ttl").defect
+
+
+@pytest.mark.parametrize("path", ["", "/catalog.ttl"])
+def test_shifted_dataset_is_published_or_reported(server, path):
+    def change_catalog(start):
+        if start:
+            server.packages[1:] = [*server.packages[2:], build_package(99)]
+            server.on_page = lambda start: None
+
+    server.on_page, mirror = change_catalog, Mirror()
+    listing = mirror.harvest_url(server.url + path)
+    assert listing.defect or f"{server.url}/dataset/00000004" in mirror.metadata
+
+
+def test_ckan_site_that_ignores_the_order_is_listed_whole(server, mirror):
+    server.packages.reverse()
+    assert mirror.harvest_url(server.url).defect is None
+    assert len(mirror.metadata) == len(server.packages)
+
+
+def test_latest_datasets_of_ckan_are_no_catalog(server, mirror):
+    server.responses["/dcat.json"] = [(200, {}, encode_document([ENTRY]))]
+    assert "/dcat.json" in mirror.harvest_url(f"{server.url}/dcat.json").defect
+
+
+def test_failed_probe_for_ckan_does_not_hide_a_document(server, mirror, monkeypatch):
+    monkeypatch.setattr(download, "BACKOFF_DELAYS", ())
+    server.responses[f"/dcat{SEARCH_PATH}"] = [(500, {}, b"")]
+    server.responses["/dcat"] = [(200, {}, encode_document([ENTRY]))]
+    assert "append ?" in mirror.harvest_url(f"{server.url}/dcat").defect
+    assert sorted(mirror.metadata) == ["a", "old"]
+    mirror.harvest_url(f"{server.url}/dcat?")
+    assert list(mirror.metadata) == ["a"]
+
+
+def test_response_without_a_length_is_confirmed_before_a_withdrawal(server):
+    first, second = (f'<{name}> a <http://schema.org/Dataset>; dct:title "Cod".' for name in "ab")
+    whole, cut = (
+        (200, {"Content-Length": "none"}, (TURTLE_PREFIXES + text).encode())
+        for text in (first + second, first)
+    )
+    server.responses["/0.ttl"], mirror = [whole, cut, whole], Mirror()
+    mirror.harvest_url(f"{server.url}/0.ttl")
+    assert "changed" in mirror.harvest_url(f"{server.url}/0.ttl").defect
+    assert len(mirror.metadata) == 2
+
+
+def test_refused_page_does_not_affect_the_next_file(mirror):
+    with contextlib.closing(sqlite3.connect(":memory:")) as database:
+        with pytest.raises(InvalidFileError, match="one page of a catalog"):
+            mirror.harvest_file(TURTLE + "<c> hydra:next <2>.", database)
+        mirror.harvest_file(TURTLE, database)
+    assert list(mirror.metadata) == ["a"]
+
+
+@pytest.mark.parametrize("offset", [0, 512, 4_096, 8_192])
+def test_damaged_state_is_replaced(tmp_path, monkeypatch, mirror, offset):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    with open_state("key", keeps_state=True) as database:
+        mirror.harvest_file(TURTLE, database)
+        assert database.execute("PRAGMA synchronous").fetchone() == (2,)  # FULL.
+    (path,) = (tmp_path / "topicring").iterdir()
+    with path.open("r+b") as stream:
+        stream.seek(offset)
+        stream.write(bytes(4_096 - offset % 4_096))
+    with open_state("key", keeps_state=False) as database:
+        mirror.harvest_file({"dataset": [ENTRY | {"identifier": "b"}]}, database)
+    assert list(mirror.metadata) == ["b"]
