@@ -12,6 +12,7 @@ from tests.support.replica import (
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.request_id import add_request_scope
 from topicring.protocol.commands import StrictEviction, TimedWrite
+from topicring.protocol.replica_messages import NO_PUBLISHER, RowOutcome
 from topicring.protocol.request_records import group_records
 from topicring.replica.state import history
 
@@ -66,3 +67,20 @@ def test_history_above_the_hard_limit_keeps_retained_records(monkeypatch):
     group.reload_snapshot()
     assert group.state.history.evicted_spans == ((10, 10),)
     assert group.state.history.get_usage(b"alice") == (2, 20)
+
+
+@pytest.mark.parametrize("is_registration", [True, False])
+def test_administrators_cancellation_reports_what_a_publisher_has_written(is_registration):
+    build_write = build_registration if is_registration else build_deletion
+    group, written = Group(), ROWS.take(range(4))
+    cancellation = msgspec.structs.replace(
+        build_deletion(1, ROWS, NO_PUBLISHER), cancels_registration=is_registration
+    )
+    first_outcomes = group.apply_command(build_scoped_write(build_write(1, written)))
+    group.apply_command(build_scoped_write(cancellation, "bob"))  # It is no write.
+    for _ in range(2):
+        outcomes = group.apply_command(build_scoped_write(cancellation, None))
+        assert list(outcomes) == [RowOutcome.CONFLICT] * 4 + [RowOutcome.ABSENT] * 6
+        group.reload_snapshot()
+    outcomes = group.apply_command(build_scoped_write(build_write(1, ROWS)))
+    assert outcomes == first_outcomes + bytes([RowOutcome.CONFLICT] * 6)

@@ -211,6 +211,18 @@ class RequestHistory:
             np.minimum.at(outcomes, records.key_indices, recorded)
         return outcomes
 
+    def find_written_keys(self, cancellation: Write) -> NDArray[np.bool_]:
+        """Return for each key whether its request id has a record that is no cancellation.
+
+        This covers every scope, like the effect of an administrator's cancellation.
+        """
+        is_written = np.zeros(cancellation.row_count, np.bool_)
+        parts = self._find_parts(cancellation.request_key[:SCOPE_OFFSET])
+        for records in _find_part_records(parts, cancellation.keys):
+            digests = decode_digests(cancellation.get_digests(), records.key_indices)
+            is_written[records.key_indices[records.digests != digests]] = True
+        return is_written
+
     def find_records(
         self, keys: bytes, after_time_ms: float, after_index: float = math.inf
     ) -> Iterator[KeyRecords]:

@@ -11,6 +11,7 @@ from topicring.index.compression import Dictionary
 from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest
 from topicring.protocol.commands import StopGrant, Write
+from topicring.protocol.replica_messages import RowOutcome, WriteKind
 from topicring.protocol.request_records import RecordRows
 from topicring.protocol.steps import Handoff, Incoming, Outgoing, SourcePhase
 from topicring.replica.state.history import MAX_RECORD_ROWS, NOT_APPLIED, RequestHistory
@@ -92,6 +93,9 @@ class RangeState:
         if len(new := np.flatnonzero(outcomes == NOT_APPLIED)):
             remainder = write if len(new) == write.row_count else write.take(new)
             outcomes[new] = np.frombuffer(self._execute_write(remainder, index), np.uint8)
+        if write.kind is WriteKind.CANCELLATION and not write.scope:
+            # Only the reply changes, so members of release 0.6.0 reach the same state.
+            outcomes[self.history.find_written_keys(write)] = RowOutcome.CONFLICT
         return outcomes.tobytes()
 
     def apply_merged_write(self, write: Write, index: int) -> list[bytes | WriteRejection]:
