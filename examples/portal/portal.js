@@ -43,7 +43,9 @@ export async function publishDataset(dataset) {
   const { source, publisher } = body;
   const { id } = await sendWrite(source, "id", (key) => cancelRegistration(body, key), (headers) =>
     client.POST("/v1/descriptors", { params: { query: DECLARATION }, body, headers }));
-  await deleteSource({ source, except: id, publisher: publisher ?? undefined });
+  await deleteSource({ source, except: id, publisher: publisher ?? undefined }).catch((cause) => {
+    throw new Error(`${id} was registered, but deleting earlier descriptors failed: ${cause.message}`, { cause });
+  });
   return id;
 }
 

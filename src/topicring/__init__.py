@@ -11,6 +11,7 @@ if TYPE_CHECKING:
     from topicring.client.errors import (
         BulkWriteError,
         PartialDeletionError,
+        PartialReplacementError,
         PartialResultError,
         PartialResultWarning,
     )
@@ -48,6 +49,7 @@ __all__ = [
     "OutcomeUnknownError",
     "OverloadedError",
     "PartialDeletionError",
+    "PartialReplacementError",
     "PartialResultError",
     "PartialResultWarning",
     "QueryResponse",
@@ -66,6 +68,7 @@ _MODULES = {
     "LocalCluster": "cluster.local",
     "BulkWriteError": "client.errors",
     "PartialDeletionError": "client.errors",
+    "PartialReplacementError": "client.errors",
     "PartialResultError": "client.errors",
     "PartialResultWarning": "client.errors",
     "Descriptor": "model.api",

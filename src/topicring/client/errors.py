@@ -3,7 +3,7 @@
 from typing import Any
 
 from topicring.model.api import FacetResponse, KeyRange, QueryResponse
-from topicring.model.errors import TopicringError
+from topicring.model.errors import OutcomeUnknownError, TopicringError
 
 
 class PartialResultWarning(UserWarning):
@@ -53,6 +53,23 @@ class PartialDeletionError(TopicringError):
             f"the deletion is partial: {len(self.deleted)} deleted, {len(self.refused)} refused, "
             f"{len(self.unknown)} unknown, and {len(self.missing_ranges)} missing range(s) may "
             "hold more; repeat it to finish"
+        )
+
+
+class PartialReplacementError(OutcomeUnknownError):
+    """`register(text=...)` has stored the descriptor `id`, and its deletion of the others failed.
+
+    `__cause__` is the error of that deletion. Repeating the call finishes the replacement.
+    """
+
+    def __init__(self, descriptor_id: str, deletion_failure: str) -> None:
+        super().__init__(descriptor_id, deletion_failure)
+        self.id = descriptor_id
+
+    def __str__(self) -> str:
+        return (
+            f"descriptor {self.id} was registered, but other descriptors of its source may remain; "
+            f"repeat the registration to finish. Their deletion failed: {self.args[1]}"
         )
 
 

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from topicring.client import procedures
 from topicring.client.effects import Procedure, run_blocking
 from topicring.client.encoding import Metadata
+from topicring.client.errors import PartialReplacementError
 from topicring.client.retry import Session
 from topicring.client.source_deletion import delete_source
 from topicring.model import api
@@ -18,6 +19,7 @@ from topicring.model.encoder import (
     require_encoder,
     validate_text,
 )
+from topicring.model.errors import TopicringError
 
 
 def register_text(
@@ -39,7 +41,10 @@ def register_text(
     descriptor_id = yield from procedures.register_descriptor(
         session, vector, source, fields, timeout, format_topic_space(spec)
     )
-    yield from delete_source(session, source, descriptor_id, None, timeout)
+    try:
+        yield from delete_source(session, source, descriptor_id, None, timeout)
+    except TopicringError as error:  # By itself, it could claim that nothing was written.
+        raise PartialReplacementError(descriptor_id, str(error)) from error
     return descriptor_id
 
 
