@@ -31,7 +31,7 @@ The earlier expected failure called the client's transport twice. No proxy can d
   gave `OutcomeUnknownError` instead of `UnauthenticatedError`, in both directions, on real processes. Successful writes and invalid ones were unchanged.
   Keeping the header would have kept the bug for old clients.
 - Plain HTTP through a tunnel or a mapped port counts as proxied.
-- Over plain HTTP, a proxy in another network namespace could by chance have the client's addresses and ephemeral port.
+- Over plain HTTP, a proxy in another network namespace could by chance have the client's addresses and ephemeral port. A second header has since closed that ([10.58](bugs/bug-10.58-connection-id-across-namespaces.md)).
 - Refusals that every copy gets, such as an invalid vector, stay final without the id (`client/refusals.py`).
 
 Tests: `tests/unit/client/test_resent_requests.py`, `tests/integration/test_portal_example.py`.

@@ -1,8 +1,10 @@
 // A data portal's use of an exchange. It runs on the portal's server, which keeps the token.
 
 import { createHash, randomUUID } from "node:crypto";
+import { readFileSync, readlinkSync } from "node:fs";
 import http from "node:http";
 import https from "node:https";
+import { hostname } from "node:os";
 import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { TLSSocket } from "node:tls";
@@ -11,6 +13,7 @@ import createClient from "openapi-fetch";
 /** @import { components, paths } from "./schema.js" */
 
 const CONNECTION_ID_HEADER = "topicring-connection";
+const NETWORK_ID_HEADER = "topicring-network";
 const MAX_ATTEMPTS = 4;
 const MAX_DIMENSIONS = 32;
 const REQUEST_TIMEOUT_MS = 300_000;
@@ -183,6 +186,17 @@ function computeConnectionId(socket) {
   return createHash("sha256").update(binding || ends).digest("hex");
 }
 
+/** Over plain HTTP, a proxy in another network namespace can have this socket's addresses. */
+function computeNetworkId() {
+  let name;
+  try {
+    name = `${readFileSync("/proc/sys/kernel/random/boot_id", "utf8").trim()} ${readlinkSync("/proc/self/ns/net")}`;
+  } catch {
+    name = hostname();
+  }
+  return createHash("sha256").update(name).digest("hex");
+}
+
 /**
  * Replaces fetch, which hides the socket. The response keeps the connection id only if it is this socket's.
  * It follows no redirect: the GET after a 301 or 302 would look like a successful write.
@@ -196,7 +210,9 @@ async function sendRequest(request) {
   /** @type {http.IncomingMessage} */
   const message = await new Promise((resolve, reject) =>
     (url.startsWith("https:") ? https : http).request(url, options, resolve).on("error", reject).end(body));
-  if (message.headers[CONNECTION_ID_HEADER] !== computeConnectionId(message.socket)) {
+  const networkId = message.headers[NETWORK_ID_HEADER];
+  if (message.headers[CONNECTION_ID_HEADER] !== computeConnectionId(message.socket)
+      || (networkId && networkId !== computeNetworkId())) {
     delete message.headers[CONNECTION_ID_HEADER];
   }
   return new Response((await text(message)) || null, {

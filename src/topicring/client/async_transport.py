@@ -19,7 +19,11 @@ from topicring.client.effects import (
     TransportFailure,
     check_picklable,
 )
-from topicring.model.connection_id import CONNECTION_ID_HEADER, compute_connection_id
+from topicring.model.connection_id import (
+    CONNECTION_ID_HEADER,
+    compute_connection_id,
+    is_direct_response,
+)
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.proxies import Proxy, ProxyError, ProxySettings
 
@@ -139,8 +143,9 @@ class _Response(aiohttp.ClientResponse):
         names, transport = ("ssl_object", "sockname", "peername"), connection.transport
         tls, *addresses = map(transport.get_extra_info, names) if transport else [None] * 3
         await super().start(connection)
-        if (peer_id := self.headers.get(CONNECTION_ID_HEADER)) and all(addresses):
-            self.is_direct = peer_id == compute_connection_id(tls, *addresses)
+        if CONNECTION_ID_HEADER in self.headers and all(addresses):
+            connection_id = compute_connection_id(tls, *addresses)
+            self.is_direct = is_direct_response(self.headers.get, connection_id)
         return self
 
 

@@ -20,7 +20,7 @@ from topicring.client.effects import (
     TransportFailure,
     check_picklable,
 )
-from topicring.model.connection_id import CONNECTION_ID_HEADER, compute_connection_id
+from topicring.model.connection_id import compute_connection_id, is_direct_response
 from topicring.runtime.proxies import Proxy, ProxySettings
 
 MAX_IDLE_CONNECTIONS = 32
@@ -201,5 +201,5 @@ def _exchange_messages(pooled: _Connection, request: HttpRequest, deadline: floa
         if response.length:
             raise http.client.IncompleteRead(b"".join(chunks), response.length)
         retry_after = response.getheader("Retry-After", "")
-        is_direct = response.getheader(CONNECTION_ID_HEADER) == pooled.id
+        is_direct = is_direct_response(response.getheader, pooled.id)
         return HttpResponse(response.status, b"".join(chunks), retry_after, is_direct, proxy)

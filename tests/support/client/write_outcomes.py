@@ -29,5 +29,7 @@ def delete_source(shell):
 @pytest.fixture
 def proxied_server(server, monkeypatch):
     """Reports the id of another connection, as a peer behind a proxy does."""
-    monkeypatch.setattr(connections, "compute_connection_id", lambda *_: "of the proxy")
+    monkeypatch.setattr(
+        connections, "format_id_headers", lambda *_: b"Topicring-Connection: of the proxy\r\n"
+    )
     return server

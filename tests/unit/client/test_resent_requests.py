@@ -13,9 +13,13 @@ from tests.support.fake_peer import FakePeer, serve_peer
 from tests.support.tcp_relay import serve_relay
 from topicring import BulkWriteError, Client
 from topicring.model import errors
-from topicring.model.connection_id import compute_connection_id
+from topicring.model.connection_id import (
+    compute_connection_id,
+    compute_network_id,
+    format_id_headers,
+)
 from topicring.model.manifest import Manifest
-from topicring.server.http import connections, responses
+from topicring.server.http import connections
 from topicring.trust.authority import Authority
 from topicring.trust.revocation import RevocationList
 
@@ -118,10 +122,13 @@ def test_absent_kept_descriptor_is_a_refusal_only_for_the_first_copy(suffix):
         delete_source(ScriptedShell(refusal, create_id_response()))
 
 
-def test_confirmation_of_release_0_5_proves_nothing(client_type, server, monkeypatch):
-    headers = (*responses._JSON_HEADERS, ("Topicring-Direct", "true"))
-    monkeypatch.setattr(responses, "_JSON_HEADERS", headers)
-    monkeypatch.setattr(connections, "compute_connection_id", lambda *_: "")
+def test_equal_addresses_in_another_network_namespace_prove_nothing(
+    client_type, server, monkeypatch
+):
+    def format_foreign_headers(*ends):
+        return format_id_headers(*ends).replace(compute_network_id().encode(), b"other")
+
+    monkeypatch.setattr(connections, "format_id_headers", format_foreign_headers)
     server.coordinator.error = errors.RequestExpiredError("too old")
     with client_type(server.url, server.token) as client, pytest.raises(errors.OutcomeUnknownError):
         client.delete("0" * 96)

@@ -15,7 +15,7 @@ from typing import cast
 import msgspec
 
 from topicring.model.api import MAX_BODY_BYTES
-from topicring.model.connection_id import compute_connection_id
+from topicring.model.connection_id import format_id_headers
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.tasks import Signal
 from topicring.server.http.parsing import HEAD_END, Request, RequestParser, build_head_template
@@ -81,7 +81,7 @@ class Connection(asyncio.Protocol):
 
     def __init__(self, manager: "ConnectionManager") -> None:
         self.remote_address = self.local_address = ""
-        self._connection_id = ""
+        self._id_headers = b""
         self._manager = manager
         self._loop = manager.loop
         self._parser = RequestParser()
@@ -189,7 +189,7 @@ class Connection(asyncio.Protocol):
         if address := transport.get_extra_info("peername"):
             own_address, tls = map(transport.get_extra_info, ("sockname", "ssl_object"))
             self.remote_address, self.local_address = address[0], own_address[0]
-            self._connection_id = compute_connection_id(tls, address, own_address)
+            self._id_headers = format_id_headers(tls, address, own_address)
         self._idle_timer = self._loop.call_later(KEEPALIVE_TIMEOUT, self._check_idle_time)
         self._manager.add_connection(self)
 
@@ -317,8 +317,8 @@ class Connection(asyncio.Protocol):
         if not request.is_complete and (request.expects_continue() or self._parser.failure):
             request.is_keep_alive = False
         may_refuse_write = response.status != 200 and b"idempotency-key" in request.headers
-        connection_id = self._connection_id if may_refuse_write else ""
-        return format_head(response, request.version, request.is_keep_alive, connection_id)
+        id_headers = self._id_headers if may_refuse_write else b""
+        return format_head(response, request.version, request.is_keep_alive, id_headers)
 
     def _finish_request(self, request: Request) -> None:
         self._request, self._idle_since = None, self._loop.time()

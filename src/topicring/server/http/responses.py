@@ -20,7 +20,6 @@ from topicring.model.api import (
     describe_interval,
 )
 from topicring.model.batch import DescriptorBatch
-from topicring.model.connection_id import CONNECTION_ID_HEADER
 from topicring.model.descriptor import MAX_PAYLOAD_BYTES
 from topicring.model.errors import (
     OverloadedError,
@@ -53,12 +52,11 @@ class Response(msgspec.Struct, frozen=True, gc=False):
 
 
 def format_head(
-    response: Response, version: str, is_keep_alive: bool, connection_id: str = ""
+    response: Response, version: str, is_keep_alive: bool, id_field: bytes = b""
 ) -> bytes:
     """Return the status line and the headers. `version` is the request's."""
     now, status = int(time.time()), response.status
     head = _format_fields(status, response.headers, version, is_keep_alive, now // 60)
-    id_field = f"{CONNECTION_ID_HEADER}: {connection_id}\r\n".encode() if connection_id else b""
     if status == 204:
         return b"%b%02d GMT\r\n%b\r\n" % (head, now % 60, id_field)
     fields = head, now % 60, id_field, response.count_bytes()
