@@ -24,8 +24,13 @@ from topicring.cli.progress import show_progress
 from topicring.cli.query import PARTIAL_EXIT_CODE
 from topicring.cli.terminal import check_standard_stream, print_json, print_line
 from topicring.client.sync_client import Client
-from topicring.files.export_record import ANY_PUBLISHER
-from topicring.files.exporting import ExportResult, export_descriptors, open_atomically
+from topicring.files.export_record import ANY_PUBLISHER, ExportRecord
+from topicring.files.exporting import (
+    INCOMPLETE_PREFIX,
+    OutputFile,
+    export_descriptors,
+    open_atomically,
+)
 from topicring.files.formats import GZIP_SUFFIXES, FileFormat
 from topicring.files.streams import BlockingWriter, find_descriptor_path
 from topicring.model.api import parse_key_range
@@ -38,7 +43,8 @@ from topicring.runtime.files import is_directory, path_exists
     "-o",
     type=click.Path(dir_okay=False, writable=True, allow_dash=True, path_type=Path),
     default="-",
-    help="The file to write. It is replaced only if the export succeeds. .gz compresses it.",
+    help=f"The file to write. Only a complete export replaces it; another is saved beside it, as "
+    f"{INCOMPLETE_PREFIX}NAME. .gz compresses it.",
 )
 @add_format_option
 @click.option("--publisher", metavar="NAME", help="Export only this publisher's descriptors.")
@@ -81,12 +87,14 @@ def run_export(
     is_compressed = file_format != "parquet" and output.suffix.lower() in GZIP_SUFFIXES
     with (
         _open_descriptor(descriptor_path) if descriptor_path else _open_output(output) as file,
-        _compress_output(file) if is_compressed else contextlib.nullcontext(file) as stream,
-        show_progress(not file.isatty()) as on_progress,
+        _compress_output(file.stream)
+        if is_compressed
+        else contextlib.nullcontext(file.stream) as stream,
+        show_progress(not file.stream.isatty()) as on_progress,
     ):
-        if file_format == "parquet" and file.isatty():
+        if file_format == "parquet" and file.stream.isatty():
             raise click.UsageError("Parquet is binary; pass --output FILE")
-        result = export_descriptors(
+        record = export_descriptors(
             client,
             stream,
             file_format,
@@ -97,36 +105,36 @@ def run_export(
             omits_lone_record=is_stream and file_format != "parquet",
             on_progress=on_progress,
         )
+        file.is_complete = record.is_complete
         # A message in the same file would corrupt the export. `nohup` merges both streams.
         is_in_stdout, is_in_stderr = (
-            _is_same_file(file, stream) for stream in (sys.stdout, sys.stderr)
+            _is_same_file(file.stream, stream) for stream in (sys.stdout, sys.stderr)
         )
-    record = result.record
+    saved_path = file.sibling_path or output
     if as_json and not is_in_stdout:
-        summary = {"exported": record.row_count, "output": str(output), "format": file_format}
+        summary = {"exported": record.row_count, "output": str(saved_path), "format": file_format}
         if record.unproven_publishers:  # The name in release 0.5.0.
             summary["changing_publishers"] = record.unproven_publishers
         print_json(summary | msgspec.to_builtins(record))
     elif not is_in_stdout:
-        print_line(f"Descriptors exported to {output}: {record.row_count:,}.")
+        print_line(f"Descriptors exported to {saved_path}: {record.row_count:,}.")
     if not is_in_stderr:
-        for line in _describe_gaps(result):
+        for line in _describe_gaps(record):
             print_line(line, is_error=True)
+        if file.sibling_path:
+            print_line(f"{output} is unchanged. The export is in {saved_path}.", is_error=True)
     if not record.is_complete:
         raise click.exceptions.Exit(PARTIAL_EXIT_CODE)
 
 
-def _describe_gaps(result: ExportResult) -> Iterator[str]:
-    record = result.record
+def _describe_gaps(record: ExportRecord) -> Iterator[str]:
     if record.missing_ranges:
         ranges = ", ".join(map(repr, map(parse_key_range, record.missing_ranges)))
         yield f"The export is partial. These ranges were unreachable: {ranges}."
     if not record.unproven_publishers:
         return
     prefix = "The export may lack a source that was updated meanwhile"
-    if not result.is_checked:
-        yield f"{prefix}: peers of release 0.5.0 cannot rule that out. Upgrade every peer."
-    elif ANY_PUBLISHER in record.unproven_publishers:
+    if ANY_PUBLISHER in record.unproven_publishers:
         yield f"{prefix}: ranges merged, recovered or restarted during every listing. Repeat it."
     else:
         names = ", ".join(record.unproven_publishers)
@@ -145,25 +153,30 @@ def _is_same_file(file: BinaryIO, stream: TextIO | None) -> bool:
         return stream is not None and file is stream.buffer
 
 
-def _open_descriptor(path: Path) -> contextlib.AbstractContextManager[BinaryIO]:
+@contextlib.contextmanager
+def _open_descriptor(path: Path) -> Iterator[OutputFile]:
     """Opening `path` by name would truncate the file, and would not share the caller's offset."""
     if not path.is_relative_to(Path("/dev/fd").resolve().parent):  # Another process's.
-        return path.open("ab")
-    if path.name == "1":
-        return _open_output(STANDARD_STREAM)
-    if not path_exists(path):
+        with path.open("ab") as stream:
+            yield OutputFile(stream)
+    elif path.name == "1":
+        with _open_output(STANDARD_STREAM) as file:
+            yield file
+    elif not path_exists(path):
         raise click.BadParameter(f"file descriptor {path.name} is not open", param_hint="--output")
-    check_standard_stream(int(path.name))
-    return open(int(path.name), "wb", buffering=0, closefd=False)
+    else:
+        check_standard_stream(int(path.name))
+        with open(int(path.name), "wb", buffering=0, closefd=False) as raw_stream:
+            yield OutputFile(raw_stream)
 
 
 @contextlib.contextmanager
-def _open_output(path: Path) -> Iterator[BinaryIO]:
+def _open_output(path: Path) -> Iterator[OutputFile]:
     if not is_directory(path.parent):
         raise click.BadParameter(f"{str(path.parent)!r} is not a directory", param_hint="--output")
     if path == STANDARD_STREAM:
         check_standard_stream(1)
-        yield sys.stdout.buffer
+        yield OutputFile(sys.stdout.buffer)
     else:
-        with open_atomically(path) as stream:
-            yield stream
+        with open_atomically(path) as file:
+            yield file

@@ -8,8 +8,9 @@ import secrets
 import shutil
 import time
 from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import BinaryIO
 
 import msgspec
 
@@ -28,14 +29,17 @@ from topicring.files.streams import write_all
 from topicring.model.api import Descriptor
 from topicring.runtime.files import is_regular_file, open_replacement, path_exists, sync_directory
 
+INCOMPLETE_PREFIX = "incomplete-"
 # Invalid at the end of every format: it is not JSON, has too few cells, and is no Parquet footer.
 _FAILURE_MARKER = b"\nEXPORT FAILED\n"
 _ID_FIELD_PATTERN = re.compile(rb"^[^,]*,", re.MULTILINE)
 
 
-class ExportResult(NamedTuple):
-    record: ExportRecord
-    is_checked: bool  # False if a peer of release 0.5.0 prevented the proof.
+@dataclass
+class OutputFile:
+    stream: BinaryIO
+    is_complete: bool = True  # Otherwise it must not replace an earlier export.
+    sibling_path: Path | None = None  # Where it was saved instead, for that reason.
 
 
 def export_descriptors(
@@ -48,7 +52,7 @@ def export_descriptors(
     allows_partial: bool = False,
     omits_lone_record: bool = False,
     on_progress: ProgressCallback = ignore_progress,
-) -> ExportResult:
+) -> ExportRecord:
     """Write the matching descriptors in id order, with the record of what they prove.
 
     Output to a pipe cannot be retracted, so a failure appends a line that every reader refuses.
@@ -83,23 +87,30 @@ def export_descriptors(
             write_all(stream, _FAILURE_MARKER)
             stream.flush()
         raise
-    return ExportResult(record, listing.is_checked)
+    return record
 
 
 @contextlib.contextmanager
-def open_atomically(path: Path) -> Iterator[BinaryIO]:
-    """Yield a stream whose content replaces `path` only if the block succeeds."""
+def open_atomically(path: Path) -> Iterator[OutputFile]:
+    """Yield a file that replaces `path` only if the block succeeds, and leaves it complete."""
     if path_exists(path) and not is_regular_file(path):  # A device or FIFO must not be replaced.
         with path.open("wb") as stream:
-            yield stream
+            yield OutputFile(stream)
         return
-    path = path.resolve()
+    sibling_name, path = INCOMPLETE_PREFIX + path.name, path.resolve()
     # After SIGKILL this file remains, but its suffix is not that of a readable format.
     partial_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.partial")
-    with open_replacement(path, partial_path) as stream:
-        if path_exists(path):
-            shutil.copymode(path, partial_path)
-        yield stream
+    synced_path = partial_path.with_suffix(".synced")
+    try:
+        with open_replacement(synced_path, partial_path) as stream:
+            if path_exists(path):
+                shutil.copymode(path, partial_path)
+            yield (output := OutputFile(stream))
+        if not output.is_complete and path_exists(path) and path.stat().st_size:
+            output.sibling_path = path.with_name(sibling_name)
+        synced_path.replace(output.sibling_path or path)
+    finally:
+        synced_path.unlink(missing_ok=True)
     try:
         sync_directory(path.parent)
     except OSError as error:

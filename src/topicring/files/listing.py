@@ -18,11 +18,10 @@ from topicring.curve.interval_set import IntervalSet
 from topicring.files.formats import BATCH_ROW_COUNT, ProgressCallback, take_batch
 from topicring.files.listed_rows import ListedRows
 from topicring.model import api
-from topicring.model.errors import ErrorReason, InvalidRequestError, UnavailableError
+from topicring.model.errors import UnavailableError
 
 # A listing misses a source that moves at random with a probability of at most 1/e.
 MAX_LISTING_COUNT = 12
-UNCHECKED_LISTING_COUNT = 3  # With a peer of release 0.5.0, no listing can be proven.
 _MAX_FILTER_COUNT = 16  # Each filter scans every range, so more publishers share one full listing.
 # The delay before a repetition doubles between these, so that a short run of deletions can end.
 _FIRST_DELAY = 0.05
@@ -37,7 +36,6 @@ class ProvenListing:
     ) -> None:
         # None stands for every publisher.
         self.unproven_publishers = None if publisher is None else {publisher}
-        self.is_checked = True  # False if the last listing met a peer of release 0.5.0.
         self._missing = IntervalSet()
         self._client = client
         self._source = source
@@ -51,29 +49,21 @@ class ProvenListing:
         """List until every publisher is proven, or up to the limit."""
         for number in range(1, MAX_LISTING_COUNT + 1):
             positions = self._check_deletions(None).positions
-            self.is_checked = positions is not None
             batches = _fetch_batches(self._list_unproven(), f"Listing, pass {number}", on_progress)
             rows.add_listing(batches)
-            names = self._check_deletions(positions).publishers if self.is_checked else None
+            names = self._check_deletions(positions).publishers
             if names is not None:
                 unproven = self.unproven_publishers
                 self.unproven_publishers = set(names) if unproven is None else unproven & set(names)
             rows.merge_listing(self.unproven_publishers, self._missing)
-            max_count = MAX_LISTING_COUNT if self.is_checked else UNCHECKED_LISTING_COUNT
-            if self.unproven_publishers == set() or number >= max_count:
+            if self.unproven_publishers == set() or number == MAX_LISTING_COUNT:
                 return
             time.sleep(min(_FIRST_DELAY * 2 ** (number - 1), _MAX_DELAY))
 
     def _check_deletions(self, since: dict[str, int] | None) -> api.DeletionCheck:
-        try:
-            check = self._client.check_deletions(
-                since, skipped_ranges=self.missing_ranges, allow_partial=self._allows_partial
-            )
-        except InvalidRequestError as error:
-            if error.reason != ErrorReason.UNKNOWN_PATH:
-                raise
-            self._allows_partial = False  # A peer of release 0.5.0 cannot list a single range.
-            return api.DeletionCheck(None, None, [])
+        check = self._client.check_deletions(
+            since, skipped_ranges=self.missing_ranges, allow_partial=self._allows_partial
+        )
         for key_range in check.missing_ranges:
             self._missing.add(api.parse_key_range(key_range))
         return check

@@ -312,11 +312,11 @@ class DeletionCheckRequest(Struct, forbid_unknown_fields=True):
 class DeletionCheck(Struct, frozen=True):
     """The publishers that had a descriptor deleted since the earlier check.
 
-    `publishers` is null if they are unknown. `positions` is null while the ring has a peer of
-    release 0.5.0. The result says nothing about the ids in `missing_ranges`.
+    `publishers` is null if they are unknown. The result says nothing about the ids in
+    `missing_ranges`.
     """
 
-    positions: dict[str, int] | None
+    positions: dict[str, int]
     publishers: list[str] | None
     missing_ranges: list[KeyRange]
 

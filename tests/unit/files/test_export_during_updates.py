@@ -13,9 +13,8 @@ from tests.support.files import create_catalog, decode_record, decode_rows, expo
 from topicring.client.sync_client import Client
 from topicring.coordinator.deletions import DeletionCheck
 from topicring.files import listed_rows
-from topicring.files.listing import MAX_LISTING_COUNT, UNCHECKED_LISTING_COUNT
+from topicring.files.listing import MAX_LISTING_COUNT
 from topicring.model.api import describe_interval
-from topicring.server.http.routing import Router
 
 EVERY_LISTING = range(1, MAX_LISTING_COUNT + 1)
 
@@ -135,29 +134,31 @@ def test_only_deleting_publishers_are_listed_again(
     assert (filters.count(None), filters.count("alice")) == (full_listing_count, 0)
 
 
-@pytest.mark.parametrize(
-    ("check", "listing_count", "reason"),
-    [
-        (DeletionCheck({}, None), MAX_LISTING_COUNT, "merged"),
-        (DeletionCheck(None, None), UNCHECKED_LISTING_COUNT, "0.5.0"),
-        (None, UNCHECKED_LISTING_COUNT, "0.5.0"),
-    ],
-)
+@pytest.mark.parametrize("name", ["backup.jsonl", "backup.csv.gz"])
+def test_unproven_export_is_saved_beside_an_earlier_one(
+    client, run_command, monkeypatch, tmp_path, name
+):
+    (directory := tmp_path / "backups").mkdir()
+    path, sibling_path = directory / name, directory / f"incomplete-{name}"
+    assert run_command("export", "--output", path).exit_code == 0
+    content = path.read_bytes()
+    hide_source(client, monkeypatch, EVERY_LISTING)
+    result = run_command("export", "--output", path, "--json")
+    assert (result.exit_code, json.loads(result.stdout)["output"]) == (3, str(sibling_path))
+    assert set(directory.iterdir()) == {path, sibling_path}
+    assert path.read_bytes() == content != sibling_path.read_bytes()
+
+
 def test_export_without_evidence_is_made_and_proves_no_publisher(
-    client, server, run_command, monkeypatch, check, listing_count, reason
+    client, server, run_command, monkeypatch
 ):
     async def check_deletions(*arguments):
-        return check
+        return DeletionCheck({}, None)
 
-    def find_older_operations(router, path):
-        return {} if path == "/v1/deletion-check" else find_operations(router, path)
-
-    find_operations, server.coordinator.check_deletions = Router.find_operations, check_deletions
-    if check is None:
-        monkeypatch.setattr(Router, "find_operations", find_older_operations)
+    server.coordinator.check_deletions = check_deletions
     filters = intercept_listings(monkeypatch, lambda _, read_rows: read_rows())
     result = run_command("export", "--allow-partial")
-    assert (result.exit_code, len(filters), reason in result.stderr) == (3, listing_count, True)
+    assert (result.exit_code, len(filters)) == (3, MAX_LISTING_COUNT) and "merged" in result.stderr
     assert decode_record(result.stdout)["unproven_publishers"] == ["*"]
     assert len(decode_rows(result.stdout)) == 4
 
