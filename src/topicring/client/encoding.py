@@ -166,9 +166,6 @@ def _build_utc_bound(value: Any) -> dict[str, Any]:
     """`value` is text or a timestamp. Without a time zone, the latter is in UTC."""
     if text := _format_timestamp(value):
         value = text + "Z" if _get_utc_offset(value) is None else text
-    if isinstance(value, str):
-        # A peer of 0.5.0 would compare `Z` and `+00:00` as text. It refuses their synonyms.
-        value = re.sub(r"\+00:00$", "-00:00", re.sub(r"Z$", "z", value))
     return {"utc": value}
 
 
@@ -222,6 +219,8 @@ def _list_stored_forms(value: Any) -> list[Any]:
 
 def _convert_value(value: Any) -> Any:
     if type(value) in _JSON_SCALAR_TYPES:
+        if type(value) is float and math.isinf(value):  # The encoder would write null.
+            raise ValueError(f"JSON has no infinity, got {value}; use None for a missing value")
         return value
     if isinstance(value, dict):
         return _convert_mapping(value)
@@ -230,7 +229,9 @@ def _convert_value(value: Any) -> Any:
     if isinstance(value, _BYTES_TYPES):
         return str(value, "utf-8")
     if isinstance(value, decimal.Decimal):
-        return msgspec.Raw(str(value)) if value.is_finite() else None
+        if value.is_finite():
+            return msgspec.Raw(str(value))
+        return None if value.is_nan() else _convert_value(float(value))
     if type(value) in _TIME_TYPES:
         return format_nanoseconds(value)
     if isinstance(value, Mapping):

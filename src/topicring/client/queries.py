@@ -20,7 +20,7 @@ from topicring.client.encoding import (
 )
 from topicring.client.errors import PartialResultError, PartialResultWarning
 from topicring.client.retry import RequestAttempts, Session, is_retryable
-from topicring.model import api, error_texts
+from topicring.model import api
 from topicring.model.encoder import validate_text
 from topicring.model.errors import InvalidRequestError, TooLargeError, TopicringError, build_error
 
@@ -114,10 +114,7 @@ def query_nearest(
 ) -> Procedure[api.QueryResponse]:
     request.vector, request.like = None if vector is None else convert_vector(vector), like
     call, body = RequestAttempts(session, timeout), encode_body(request)
-    try:
-        answer = yield from call.send_request("POST", "/v1/query", body, api.QueryResponse)
-    except InvalidRequestError as error:
-        raise InvalidRequestError(_explain_refusal(call, str(error))) from None
+    answer = yield from call.send_request("POST", "/v1/query", body, api.QueryResponse)
     if _has_failed_range(request, answer):
         call.avoid_peer()
     return answer
@@ -126,14 +123,6 @@ def query_nearest(
 def _has_failed_range(request: api.QueryRequest, answer: api.QueryResponse) -> bool:
     """It may then be the entry peer that is partitioned, rather than the range."""
     return answer.partial and answer.stats.ranges_searched < (request.max_ranges or math.inf)
-
-
-def _explain_refusal(call: RequestAttempts, message: str) -> str:
-    """Return `message`, or what it means if a peer of 0.5.0 has refused a valid time bound."""
-    if not error_texts.UNKNOWN_TIME_BOUND_PATTERN.search(message):
-        return message
-    call.avoid_peer()
-    return "filter has a time bound, which needs release 0.6; upgrade the peer at this client's URL"
 
 
 def query_many(
@@ -206,8 +195,7 @@ def _send_batch(
                 )
                 continue
             detail = item.error or api.ErrorDetail(TopicringError.code, "the answer is empty")
-            message = _explain_refusal(call, detail.message)
-            failure = build_error(detail.code, f"row {row}: {message}", detail.reason)
+            failure = build_error(detail.code, f"row {row}: {detail.message}", detail.reason)
             if not is_retryable(failure):
                 raise failure
         answered = (row for row in rows if row in answers)

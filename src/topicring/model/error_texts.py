@@ -18,8 +18,6 @@ INVALID_PUBLISHER = "publisher must "
 UNKNOWN_PARAMETER = "unknown query parameter "  # Its name follows, in single quotes.
 
 WRONG_ISSUER = "not issued by exchange "  # The exchange's id and a space follow.
-# Only from release 0.5.0.
-UNKNOWN_TIME_BOUND_PATTERN = re.compile(r"must be a UTC time with|or a number, got \{'time': ")
 
 # The first that matches the start of a message applies.
 _PATTERNS = {

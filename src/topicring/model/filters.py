@@ -23,9 +23,9 @@ from topicring.model.words import split_words
 MAX_CONDITION_COUNT = 16  # In one object.
 # These four count over a filter and all its alternatives.
 MAX_TOTAL_CONDITION_COUNT = 64  # An empty alternative counts as one.
-MAX_LISTED_VALUE_COUNT = 1_000
+MAX_LISTED_VALUE_COUNT = 3_000  # The Python clients list a timestamp in up to 3 spellings.
 MAX_WORD_COUNT = 64
-MAX_FILTER_BYTES = 64 << 10
+MAX_FILTER_BYTES = 128 << 10
 MAX_POINTER_DEPTH = 16
 
 FALSE_TAG, TRUE_TAG, NEGATIVE_TAG, ZERO_TAG, POSITIVE_TAG, STRING_TAG = range(1, 7)

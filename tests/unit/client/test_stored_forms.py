@@ -140,8 +140,10 @@ def test_pandas_times_match_their_csv_text_as_in_release_0_4(create_array, text)
 
 
 @pytest.mark.parametrize("zone", [None, "UTC"])
-def test_repeated_pandas_times_fit_the_list_limit(zone):
-    days = pd.Series(pd.date_range("2020-01-01", periods=10, tz=zone).repeat(100))
+@pytest.mark.parametrize("repeat_count", [1, 100])
+def test_1000_different_pandas_times_fit_the_limits(zone, repeat_count):
+    times = pd.date_range("2020-01-01 00:00:00.000000001", periods=1000, tz=zone)
+    days = pd.Series(times.repeat(repeat_count))
     assert compile_filter(json.loads(bytes(copy_filter({"metadata.x": {"in": days}}))))
 
 
@@ -165,3 +167,14 @@ def test_array_of_decimals_matches_like_a_list(create_array):
 def test_zero_dimensional_duration_array_is_refused_as_a_bound():
     with pytest.raises(InvalidRequestError, match="gte cannot compare durations"):
         copy_filter({"metadata.x": {"gte": np.array(5, "timedelta64[s]")}})
+
+
+@pytest.mark.parametrize(
+    "create_number",
+    [float, decimal.Decimal, np.float32, np.float64, lambda x: np.array([float(x)])],
+)
+def test_infinity_is_refused_and_nan_is_missing(create_number):
+    assert encode_value({"x": create_number("nan")})["x"] in (None, [None])
+    for text in ("inf", "-inf"):
+        with pytest.raises(InvalidRequestError, match="no infinity"):
+            encode_value({"x": [create_number(text)]})

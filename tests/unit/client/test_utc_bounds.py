@@ -2,9 +2,7 @@
 
 import datetime
 import json
-import re
 import zoneinfo
-from unittest import mock
 
 import numpy as np
 import pandas as pd
@@ -14,7 +12,6 @@ from topicring.client.encoding import copy_filter
 from topicring.model.errors import InvalidRequestError
 from topicring.model.filters import compile_filter
 from topicring.oracle.filters import matches_filter
-from topicring.server.http import queries
 
 MIDNIGHT = datetime.datetime(2026, 3, 1, tzinfo=datetime.UTC)
 NAIVE_MIDNIGHTS = [
@@ -80,23 +77,3 @@ def test_nanoseconds_of_a_bound_count():
 def test_bound_that_is_no_instant_is_refused(bound):
     with pytest.raises(InvalidRequestError, match=r"got null|time of day"):
         encode_filter({"gte": bound})
-
-
-def compile_as_in_release_0_5(conditions):
-    """It compared the bounds that it accepted as text."""
-    bound = conditions["metadata.x"]["gte"]
-    if "utc" not in bound:
-        raise InvalidRequestError(f"gte must be a string or a number, got {bound!r}")
-    if not re.search(r"(Z|\+00:00)$", bound["utc"]):
-        raise InvalidRequestError("gte must be a UTC time with at most 9 decimals")
-    return ()
-
-
-def test_peer_of_release_0_5_refuses_every_time_bound(client):
-    with mock.patch.object(queries, "compile_filter", compile_as_in_release_0_5):
-        for bound in (MIDNIGHT, pd.Timestamp(MIDNIGHT), {"utc": LATER}, MIDNIGHT.date()):
-            conditions = {"metadata.x": {"gte": bound}}
-            with pytest.raises(InvalidRequestError, match=r"needs release 0\.6"):
-                client.query([1, 2, 3], filter=conditions)
-            with pytest.raises(InvalidRequestError, match=r"needs release 0\.6"):
-                client.query_many([[1, 2, 3]], filter=conditions)

@@ -340,7 +340,7 @@ def test_documented_semantics(condition, value, is_match):
         ({"source": {"gt": True}}, "gt must be a string or a number"),
         ({"source": {"prefix": 1}}, "prefix must be a string"),
         ({f"metadata.{n}": 1 for n in range(17)}, "at most 16 conditions"),
-        ({"source": {"in": list(range(1001))}}, "at most 1000 values"),
+        ({"source": {"in": list(range(3001))}}, "at most 3000 values"),
         ({"source": {"words": " - "}}, "a string with a letter or a digit"),
         ({"source": {"words": " ".join(map(str, range(65)))}}, "at most 64 words"),
         ({"source": {"exists": 1}}, "exists must be true or false"),
@@ -351,7 +351,7 @@ def test_documented_semantics(condition, value, is_match):
         (json.loads('{"any_of": [' * 5 + "]}" * 5), "at most 4 levels"),
         ({"metadata/a~2": 1}, "~0"),
         ({"metadata" + "/a" * 17: 1}, "at most 16 slashes"),
-        ({"source": "a" * 70_000}, "at most 65536 bytes"),
+        ({"source": "a" * 140_000}, "at most 131072 bytes"),
     ],
 )
 def test_invalid_filters_are_refused(conditions, message):

@@ -50,7 +50,7 @@ PLAIN_QUERY_BYTES = 2048
 BYTES_PER_COORDINATE = 24
 PARSED_BYTES_PER_COST = 10
 # Every range may receive all of a batch's different filters.
-MAX_BATCH_FILTER_BYTES = 2 * MAX_FILTER_BYTES
+MAX_BATCH_FILTER_BYTES = MAX_FILTER_BYTES
 # The queries, or the hits, between two yields to the event loop.
 SLICE_QUERY_COUNT = 32
 SLICE_HIT_COUNT = 1_000
