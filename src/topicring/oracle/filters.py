@@ -5,7 +5,6 @@ Decode it with `parse_float=Decimal`. A float stands for its shortest digits, as
 
 import datetime
 import itertools
-import json
 import operator
 import re
 import unicodedata
@@ -77,8 +76,14 @@ def count_facet(key: str, descriptors: Iterable[Mapping[str, Any]]) -> list[tupl
 
 def _identify_value(value: Any) -> tuple[bool, Any]:
     if isinstance(value, dict | list):
-        return True, json.dumps(value, sort_keys=True, default=str)
+        return True, _freeze_container(value)
     return isinstance(value, bool), Decimal(repr(value)) if isinstance(value, float) else value
+
+
+def _freeze_container(value: dict[str, Any] | list[Any]) -> Any:
+    if isinstance(value, list):
+        return tuple(map(_identify_value, value))
+    return frozenset((name, _identify_value(member)) for name, member in value.items())
 
 
 def get_value(key: str, descriptor: Mapping[str, Any]) -> Any:

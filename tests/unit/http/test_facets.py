@@ -31,6 +31,17 @@ def test_values_are_counted_once_for_each_descriptor(server):
     assert post_facets(server, k=3, facets=[]).body["total"] == 3
 
 
+def test_equal_numbers_in_lists_and_objects_share_a_count(server):
+    groups = [
+        [[[2]], [[2.0]]],
+        [{"a": [10**30, 0]}, {"a": [1e30, -0.0]}],
+        *([value] for value in ([[2.5]], [["2"]], [[True]], [[1]], {"a": [int(1e30), 0]})),
+    ]
+    register_values(server, [value for group in groups for value in group])
+    counts = [item["count"] for item in post_facets(server).body["facets"]["metadata.x"]]
+    assert counts == list(map(len, groups))
+
+
 @pytest.mark.parametrize(
     ("fields", "message"),
     [

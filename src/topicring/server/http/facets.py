@@ -1,8 +1,10 @@
 """Counts the values of fields over a query's hits, which carry only those values."""
 
+import hashlib
 import json
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
+from decimal import Decimal
 
 import msgspec
 
@@ -21,6 +23,8 @@ VALUE_OVERHEAD_BYTES = 400
 
 _ELEMENTS_DECODER = msgspec.json.Decoder(list[msgspec.Raw])
 _CONTAINER_TAG = b"\xff"  # After the tags of all value keys.
+_ORDERED_CONTAINER_BYTES = 64
+_BYTES_PER_VALUE = 64
 
 
 async def encode_facets(
@@ -46,9 +50,9 @@ async def encode_facets(
     for values, count in hit_counts.items():
         for counter, text in zip(counters, values.split(b"\n"), strict=False):
             value_count += counter.add_value(text, count)
-        if value_count >= SLICE_VALUE_COUNT:
-            value_count = 0
-            await yield_to_queries()
+            if value_count >= SLICE_VALUE_COUNT:
+                value_count = 0
+                await yield_to_queries()
     facets = {}
     for name, counter in zip(names, counters, strict=True):
         facets[name] = counter.list_counts()
@@ -69,14 +73,14 @@ class _ValueCounter:
         self._texts: dict[bytes, bytes] = {}  # The first of each sort key.
 
     def add_value(self, text: bytes, count: int) -> int:
-        """Count a field's JSON text, which is empty for null. Return its number of elements."""
+        """Count a field's JSON text, which is empty for null. Return its cost, in values."""
         is_list = text.startswith(b"[")
         elements = list(map(bytes, _ELEMENTS_DECODER.decode(text))) if is_list else [text]
         for key in {
             self._get_key(element) for element in elements if element not in (b"", b"null")
         }:
             self._counts[key] += count
-        return len(elements) + 1
+        return len(elements) + 1 + len(text) // _BYTES_PER_VALUE
 
     def list_counts(self) -> list[api.FacetCount]:
         counts = self._counts
@@ -86,11 +90,22 @@ class _ValueCounter:
     def _get_key(self, text: bytes) -> bytes:
         if (key := self._keys.get(text)) is None:
             self._memory.add_bytes(VALUE_OVERHEAD_BYTES + VALUE_COPY_COUNT * len(text))
-            value = json.loads(text)
-            if isinstance(value, dict | list):
-                key = _CONTAINER_TAG + json.dumps(value, sort_keys=True).encode()
+            if text.startswith((b"[", b"{")):
+                key = _encode_container_key(text)
             else:
-                key = encode_key(value, "a stored value")
+                key = encode_key(json.loads(text), "a stored value")
             self._keys[text] = key
             self._texts.setdefault(key, text)
         return key
+
+
+def _encode_container_key(text: bytes) -> bytes:
+    """The key is short, although 1e300 becomes an integer of 301 digits."""
+    canonical = json.dumps(json.loads(text, parse_float=_parse_float), sort_keys=True).encode()
+    digest = hashlib.sha256(canonical).digest()
+    return _CONTAINER_TAG + canonical[:_ORDERED_CONTAINER_BYTES] + digest
+
+
+def _parse_float(text: str) -> float:
+    """Return an integer for a number that a filter would find equal to one."""
+    return int(Decimal(text)) if (value := float(text)).is_integer() else value
