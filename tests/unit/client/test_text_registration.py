@@ -12,11 +12,11 @@ from topicring.model.encoder import EncoderSpec
 
 
 @pytest.mark.parametrize(
-    "error_type", [errors.UnavailableError, errors.ForbiddenError, errors.NotFoundError]
+    "error_type", [errors.UnavailableError, errors.ForbiddenError, errors.RequestExpiredError]
 )
 def test_failed_deletion_reports_the_stored_id(client_type, server, monkeypatch, error_type):
     monkeypatch.setattr(text_registration, "require_encoder", lambda _: EncoderSpec)
-    monkeypatch.setattr(text_registration, "compute_encoder_digest", lambda _: "0" * 64)
+    monkeypatch.setattr(text_registration, "compute_encoder_digest", lambda _: bytes(32))
     monkeypatch.setattr(text_registration, "format_topic_space", lambda _: None)
     monkeypatch.setattr(text_registration, "_embed_text", lambda *_: [1, 2, 3])
     server.coordinator.delete_source = AsyncMock(side_effect=error_type("refused"))

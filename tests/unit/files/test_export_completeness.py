@@ -19,7 +19,7 @@ from topicring.cli import export
 from topicring.client.sync_client import Client
 from topicring.files import listed_rows
 from topicring.files.export_record import RECORD_NAME
-from topicring.files.exporting import export_descriptors
+from topicring.files.exporting import OutputFile, export_descriptors
 from topicring.files.formats import InvalidFileError, ReadOptions
 from topicring.files.importing import import_file
 from topicring.files.publishers import PublisherResolver
@@ -126,7 +126,8 @@ class ShortStream(io.BytesIO):
 def test_short_writes_lose_no_compressed_bytes(client, run_command, monkeypatch, tmp_path):
     stream, path = ShortStream(), tmp_path / "backup.jsonl.gz"
     path.symlink_to("/dev/fd/3")
-    monkeypatch.setattr(export, "_open_descriptor", lambda path: contextlib.nullcontext(stream))
+    file = OutputFile(stream)
+    monkeypatch.setattr(export, "_open_descriptor", lambda path: contextlib.nullcontext(file))
     assert run_command("export", "--output", path).exit_code == 0
     assert gzip.decompress(stream.getvalue()) == run_command("export").stdout_bytes
 
