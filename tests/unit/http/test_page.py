@@ -429,7 +429,7 @@ def test_bound_that_is_no_valid_date_or_number_is_refused(page, server, publish_
     dates = ["2020/06/01", "06/01/2020", "2020-6-1", "2020-13-45", "2021-02-29", "1.6.2020"]
     dates += ["2020-06-01T25:00", "2020-06-01 9:30", "2020-06-01T10:00+24:00", "2020-13", "today"]
     dates += ["June 1, 2020", "juin 2020", "Jun-2020", "2020年6月1日"]
-    dates += ["Jun-20", "June2020", "Q1-2020", "now-7d", "last week"]
+    dates += ["Jun-20", "June2020", "Q1-2020", "now-7d", "last week", "June", "sept."]
     numbers = ["10 000", "10,000", "1,5", "1.000.000", "10'000", "10k", "$5", "5 MB", "50%"]
     for text in dates + numbers:
         expect_refusal(page, server, f"x gte {text}", f"“{text}” is neither")
@@ -437,6 +437,12 @@ def test_bound_that_is_no_valid_date_or_number_is_refused(page, server, publish_
     expect_refusal(page, server, "x lte 20200601", "the field has dates")
     search_conditions(page, server, ['x gte "2020/06/01"', "x lte B12"])
     expect_titles(page, '"2020/07/01"', '"B12"')
+
+
+def test_period_of_years_compares_as_its_first_year(page, server, publish_values):
+    publish_values("1990-1999", "2000-2009", "2010/2019")
+    search_conditions(page, server, ["x gte 2000"])
+    expect_titles(page, '"2000-2009"', '"2010/2019"')
 
 
 def test_mistyped_value_is_refused_unless_it_is_quoted(page, server, publish_values):
@@ -452,6 +458,7 @@ def test_mistyped_value_is_refused_unless_it_is_quoted(page, server, publish_val
         ("x not_in CC0 OR MIT", "one value in each condition"),
         ("x not_in 10 000", "without thousands separators"),
         ("x in 06/01/2020", "date as 2020-06-01"),
+        ("x in June 2020", "date as 2020-06-01"),
         ("x in 2010..2020", "For a range"),
         ("x prefix CC*", "no wildcards"),
     ]:

@@ -6,6 +6,7 @@ import { createDateError, normalizeSign, readBound, readValue } from "./values.j
 import { NUMBER } from "./vector.js";
 
 const ISO_DATE = /^(\d{4})-\d\d(?!\d)/;
+const PERIOD = /^(\d{4}) ?[-–/] ?\d{4}$/;
 const YEAR = /^\d{4}$/;
 const DATE_AS_NUMBER = /^\d{6,}$|^\d\d?\.\d{4}$|^\d{4}\.\d\d?$/; // As in 20200601 or 06.2020.
 const EXPONENT_FORM_START = /^-?[1-9](\.\d*)?(e[+-]?\d*)?$/; // As 1 starts 1e-7.
@@ -94,8 +95,8 @@ function encodeNumber(text) {
   return JSON.rawJSON?.(json) ?? Number(json);
 }
 
-// A date counts as its year. Other text is NaN, for which no comparison holds.
+// A date counts as its year, and 2000-2009 as its first. Other text is NaN, for which no comparison holds.
 function readNumber(text) {
   if (/^-?\d+$/.test(text)) return BigInt(text);
-  return Number(NUMBER.test(text) ? text : ISO_DATE.exec(text)?.[1]);
+  return Number(NUMBER.test(text) ? text : (ISO_DATE.exec(text) ?? PERIOD.exec(text))?.[1]);
 }

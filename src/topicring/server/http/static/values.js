@@ -8,9 +8,10 @@ const ISO_TIME = new RegExp(String.raw`^(\d{4}-\d\d)(?:(-\d\d)(?:[T ]([01]\d|2[0
   + String.raw`(?:(:[0-5]\d)(?:(:[0-5]\d|:60)(\.\d+)?)?)?(?:Z| ?([+-]\d\d)(?::?(\d\d))?)?)?)?$`, "i");
 // A bound with digits is text only if it is one word that starts with a letter, as B12 is.
 const CODE = /^\p{L}\S*$/u;
+const MONTH = "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)";
 const NAMED_DATE = new RegExp([
   String.raw`^(\p{L}{3,}\.?|[QH]\d)[-/](\d\d?[-/])?\d{4}$`,
-  String.raw`^(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[-/.]?\d\d`,
+  String.raw`^${MONTH}([-/.]?\d\d|\.?$)`,
   String.raw`^(now|today|yesterday|tomorrow)([-+/].*)?$|^(last|this|next) (week|month|year)$`,
 ].join("|"), "iu");
 
@@ -21,6 +22,7 @@ const ADVICE = [
   [/([,;&|]\s|\s)[\w.]+\s*!?[=<>≠≤≥]|^[^?]*[,;&|][\w.]+!?[=<>]/, "Add a condition for each field."],
   [/^\d{4}-\d\d-\d\d[T ]\d/i, "To match a time in any spelling, use ≥ and ≤."],
   [/^\d{4}([-/.])\d\d?\1\d\d?$|^\d\d?([-/.]) ?\d\d?\2 ?\d{2,4}\b|\d\.? \p{L}{3,}\.? \d{4}$|\d, \d{4}$/u, DATE_ADVICE],
+  [new RegExp(String.raw`^${MONTH}[-/., ]*\d{4}$`, "i"), DATE_ADVICE],
   [/^[-+−]?[\d.]+([\s,'’_][\d.]+)+$|^\d+(\.\d{3}){2,}$|^[$€£+][\d.]+$/, NUMBER_ADVICE],
   [/^[\d.-]+(\.\.|\sto\s|\s-\s|–)|^\d{4}[-:]\d{4}$|^\d+\+$/, "For a range, use ≥ and ≤."],
   [/[,;|]|\s(OR|AND)\s|^[[(]|^\S+\s(or|and)\s\S+$/, "Give one value in each condition."],
