@@ -4,6 +4,7 @@ import csv
 import io
 import json
 import os
+import random
 import select
 from pathlib import Path
 
@@ -509,3 +510,20 @@ def test_sample_error_advises_no_option_of_import(tmp_path, content):
     with pytest.raises(InvalidFileError) as raised:
         read_sample(path, EXCHANGE, 10)
     assert " --" not in str(raised.value).replace(" --dialect", "")
+
+
+def test_stray_quotation_marks_after_spaced_tabs_join_no_rows():
+    """Axis columns are on both sides of the ignored text, so a joined row has a whole vector."""
+    rng, accepted_count = random.Random(0), 0
+    cells = ["x", "x", '"y', '5"', '"q"', 'a "b', '"', '""']
+    for _ in range(1500):
+        rows = [[f"s{row}", str(row), *rng.choices(cells, k=3), str(row + 5)] for row in range(3)]
+        lines = [["source", "v0", "a", "b", "c", "v1"], *rows]
+        try:
+            result = read_rows("".join("\t ".join(line) + "\n" for line in lines))
+        except InvalidFileError:
+            continue
+        accepted_count += 1
+        expected = [(f"s{row}", np.float32([row, row + 5]).tobytes()) for row in range(3)]
+        assert [row[:2] for row in result] == expected, rows
+    assert accepted_count > 100
