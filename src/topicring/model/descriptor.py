@@ -30,7 +30,8 @@ EMPTY_METADATA = b"{}"
 
 _PUBLISHER_PATTERN = re.compile(rf"[A-Za-z0-9][A-Za-z0-9._@-]{{0,{MAX_PUBLISHER_BYTES - 1}}}")
 _CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
-_STRING_OR_FLOAT_PATTERN = re.compile(rb'"(?:[^"\\]|\\.)*+"|(\d++[.e][-+.e\d]++)')
+# Without the lookbehind, each digit of a long integer would start another scan of it.
+_STRING_OR_FLOAT_PATTERN = re.compile(rb'"(?:[^"\\]|\\.)*+"|(\d(?<!\d\d)\d*+[.e][-+.e\d]++)')
 _NON_BRACKETS = bytes(set(range(256)) - set(b"[]{}"))
 _MAX_NUMBER_EXPANSION = 5  # The encoder writes 1e15 with 18 bytes.
 _ID_PATTERN = re.compile(rf"[0-9a-fA-F]{{{2 * KEY_BYTES}}}")

@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import math
+import unicodedata
 from typing import Literal
 
 import msgspec
@@ -82,7 +83,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
             )
         if not self.requires_topic_space:
             msgspec.structs.force_setattr(self, "requires_topic_space", msgspec.UNSET)
-        elif not (self.topic_space and self.topic_space.isprintable()):
+        elif not (self.topic_space and all(map(_may_be_printable, self.topic_space))):
             raise InvalidRequestError(
                 f"topic_space must be a printable name, got {self.topic_space!r}"
             )
@@ -120,3 +121,8 @@ def require_manifest_format(document: msgspec.Struct, manifest: Manifest) -> Non
     """Give `document` the `format_version` 3 if release 0.5.0 does not understand `manifest`."""
     if manifest.requires_topic_space or manifest.encoder or manifest.is_wide or manifest.cells:
         msgspec.structs.force_setattr(document, "format_version", 3)
+
+
+def _may_be_printable(character: str) -> bool:
+    """A newer Python, which has created the exchange, may know characters that this one lacks."""
+    return character.isprintable() or unicodedata.category(character) == "Cn"

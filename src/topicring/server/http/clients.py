@@ -9,6 +9,7 @@ IpNetwork = ipaddress.IPv4Network | ipaddress.IPv6Network
 # One host can use any address of its subnet.
 IPV6_CLIENT_PREFIX = 64
 _MAX_ADDRESS_LENGTH = 64
+_MAX_HOP_COUNT = 64  # A header can list 50,000 trusted addresses.
 _CACHED_ADDRESS_COUNT = 1024
 
 
@@ -20,10 +21,13 @@ class ClientResolver:
     def resolve_client(self, remote_address: str, forwarded_for: str) -> str:
         """Return the nearest address that is no trusted proxy. A client can forge earlier ones."""
         client, is_trusted = self._classify_address(remote_address)
-        while is_trusted and forwarded_for:
-            forwarded_for, _, address = forwarded_for.rpartition(",")
+        if not (is_trusted and forwarded_for):
+            return client
+        for address in reversed(forwarded_for.rsplit(",", _MAX_HOP_COUNT)[-_MAX_HOP_COUNT:]):
             forwarded, is_trusted = self._classify_address(address.strip()[:_MAX_ADDRESS_LENGTH])
             client = forwarded or client
+            if not is_trusted:
+                break
         return client
 
     def _parse_address(self, text: str) -> tuple[str, bool]:

@@ -1,6 +1,5 @@
 """Request bodies: typed decoding with errors that name the field and value, and batch slicing."""
 
-import itertools
 import json
 import re
 import reprlib
@@ -139,8 +138,8 @@ def _describe_failure(error: Exception, text: Body, first_index: int) -> str:
                 document = document[name or int(index)]
             field = _format_path(error_path, first_index)
             return f"{field} is invalid ({reason[:200]}): {reprlib.repr(document)}"
-        values = _find_invalid_values(document, "")
-        for path, problem in filter(None, itertools.islice(values, _MAX_SEARCHED_VALUES)):
+        if invalid_value := _find_invalid_value(document):
+            path, problem = invalid_value
             return f"{_format_path(path, first_index)} {problem}"
     except (ValueError, LookupError, TypeError, RecursionError):
         pass
@@ -148,23 +147,32 @@ def _describe_failure(error: Exception, text: Body, first_index: int) -> str:
     return f"body is not valid JSON{position}: {str(error)[:200]}"
 
 
-def _find_invalid_values(value: Any, path: str) -> Iterator[tuple[str, str] | None]:
-    """Yield the path and the problem of each value that `json` accepts and msgspec refuses.
+def _find_invalid_value(document: Any) -> tuple[str, str] | None:
+    """Return the path and the problem of the first value that `json` accepts and msgspec refuses.
 
-    Also yields None for each visited value, by which the caller bounds the search.
+    A value's cost must not depend on its depth, as with recursive generators or a path for each.
     """
-    yield None
-    if isinstance(value, _NonFiniteLiteral):
-        yield path, f"must be finite, got {value}"
-    elif isinstance(value, str) and re.search(r"[\ud800-\udfff]", value):
-        yield path, f"must not contain an unpaired surrogate, got {reprlib.repr(value)}"
-    elif isinstance(value, dict):
-        for name, child in value.items():
-            yield from _find_invalid_values(child, f"{path}.{name[:40]}")
-    elif isinstance(value, list):
-        for index, child in enumerate(value[:SLICE_ITEM_COUNT]):
+    stack: list[tuple[Any, int, str]] = [(document, 0, "")]  # With the depth and the last step.
+    steps: list[str] = []
+    for _ in range(_MAX_SEARCHED_VALUES):
+        if not stack:
+            break
+        value, depth, step = stack.pop()
+        steps[depth:] = [step]
+        if isinstance(value, _NonFiniteLiteral):
+            return "".join(steps), f"must be finite, got {value}"
+        if isinstance(value, str) and re.search(r"[\ud800-\udfff]", value):
+            problem = f"must not contain an unpaired surrogate, got {reprlib.repr(value)}"
+            return "".join(steps), problem
+        children: list[tuple[str, Any]] = []
+        if isinstance(value, dict):
+            children = [(f".{name[:40]}", child) for name, child in value.items()]
+        elif isinstance(value, list):
+            children = [(f"[{i}]", child) for i, child in enumerate(value[:SLICE_ITEM_COUNT])]
+        for step, child in reversed(children):
             if not isinstance(child, (int, float)):
-                yield from _find_invalid_values(child, f"{path}[{index}]")
+                stack.append((child, depth + 1, step))
+    return None
 
 
 def _format_path(path: str, first_index: int) -> str:
