@@ -2,8 +2,6 @@ import asyncio
 import random
 from unittest import mock
 
-import pytest
-
 from tests.support.simulation.health_steps import get_voters, register_batch
 from tests.support.simulation.script import define_script_test, run_script
 from tests.support.simulation.write_steps import delete_absent_key
@@ -34,17 +32,16 @@ async def test_sparse_writes_share_appends_only_while_the_leader_lags(controller
         assert await count_appends() == 8  # The period is a quarter of the 0.5 s timeout.
 
 
-@pytest.mark.parametrize("older_names", [(), ("p4",)])
-def test_large_command_is_compressed_once_every_member_can_read_that(older_names):
+def test_large_command_is_compressed():
     async def run_steps(controller):
         leader = get_voters(controller)[0]
         log = leader.replica.log
         with mock.patch.object(log, "submit_command", wraps=log.submit_command) as submit_command:
             assert await register_batch(controller, leader, row_count=100)
         command = submit_command.call_args.args[0]
-        assert (len(command) == get_decompressed_size(command)) == bool(older_names)
+        assert len(command) < get_decompressed_size(command)
 
-    run_script(run_steps, (5,), older_names=older_names)
+    run_script(run_steps, (5,))
 
 
 @define_script_test(5, 5)

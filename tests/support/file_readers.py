@@ -17,7 +17,9 @@ def read_metadata(*arguments, **options):
     return [metadata for _, _, metadata in read_rows(*arguments, **options)]
 
 
-EXCHANGE = api.Exchange("test", 2, "l2", (-1, 2), "auto", "default", ["ice", "sea level"])
+EXCHANGE = api.Exchange(
+    "test", 2, "l2", (-1, 2), "auto", "default", ["ice", "sea level"], max_metadata_bytes=1024
+)
 EXPECTED_ROWS = [
     ("a", np.float32([1.234, -2]).tobytes(), {"title": "é"}),
     ("007", np.float32([0.5, 0.001]).tobytes(), {}),

@@ -11,7 +11,6 @@ from tests.support.files import HEADER, create_catalog, export_rows
 from topicring.client.sync_client import Client
 from topicring.files import applying, limits, spilling, syncing
 from topicring.model import api
-from topicring.server.http.routing import Router
 
 
 def format_catalog(rows):
@@ -74,19 +73,6 @@ def test_only_changed_descriptors_are_downloaded(run_command, server, monkeypatc
     assert "2 registered, 2 deleted" in run_command("sync", content=content).stdout
     expected_ids = sorted(ids[source] for source in ("s0", "s1", "s299"))
     assert [key.hex() for key in server.coordinator.fetched_keys] == expected_ids
-
-
-def test_sync_works_through_a_peer_without_digests(run_command, monkeypatch):
-    def find_older_operations(router, path):
-        return (
-            {} if path in ("/v1/digests", "/v1/descriptors/get") else find_operations(router, path)
-        )
-
-    find_operations = Router.find_operations
-    monkeypatch.setattr(Router, "find_operations", find_older_operations)
-    run_command("sync", content=create_catalog(20))
-    content = create_catalog(19).replace("Title", "New", 1)
-    assert "1 registered, 1 deleted" in run_command("sync", content=content).stdout
 
 
 def test_batches_hold_consecutive_keys(run_command, server, monkeypatch):

@@ -80,7 +80,7 @@ async def test_missing_or_misplaced_rows_are_detected(tmp_path, data_directory, 
     async with open_disk(tmp_path) as disk:
         with pytest.raises(CorruptDataError):
             await disk.load()
-        assert await disk.read_value("format") == b"4"
+        assert await disk.read_value("format") == b"5"
         await disk.quarantine()
         assert await disk.load() is None
 
