@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from tests.support.balancing.model_workload import ModelWorkload, sample_vectors
 from tests.support.balancing.ring_model import RingModel
+from topicring.balancing.balancer import MAX_ALIGNMENT_BACKOFF
 from topicring.balancing.counts import MAX_RANGE_COUNT, compute_range_count
 from topicring.cluster.manifest import build_manifest
 
@@ -54,7 +55,8 @@ def test_ring_aligns_after_a_sorted_load_and_growth(manifest, initial_peer_count
     model = build_model(manifest, initial_peer_count)
     load_rows(model, is_sorted=True)
     model.add_peers(PEER_COUNT - initial_peer_count)
-    model.run_until_stable()
+    # A range whose last alignments found no room may be quiet for the whole backoff.
+    assert model.run_until_stable(MAX_ALIGNMENT_BACKOFF, timeout=900) < 600
     assert (len(model.ranges), count_misaligned(model)) == (RANGE_COUNT, 0)
     assert model.compute_imbalance() <= 1.25
 
