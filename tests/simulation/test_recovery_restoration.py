@@ -6,11 +6,17 @@ import re
 import pytest
 from msgspec.structs import replace
 
+from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.dispute_support import check_dispute, keep_side
+from tests.support.simulation.election_operator import attempt_election
 from tests.support.simulation.network import Partition
 from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
-from tests.support.simulation.recovery_operator import execute_plan, preview_recovery
+from tests.support.simulation.recovery_operator import (
+    execute_plan,
+    preview_recovery,
+)
 from topicring.model.errors import InvalidRequestError, UnavailableError
+from topicring.model.request_id import generate_request_id
 from topicring.raft.core.errors import StateRollbackError
 from topicring.recovery.lost_copies import CHECK_PERIOD
 
@@ -227,4 +233,37 @@ def test_a_copy_whose_committed_entries_a_leader_lacked_is_named_until_it_is_res
         await collect_notices(harness)
         [notice] = node.peer.get_status().warnings
         assert "quarantine-2" in notice and "quarantine-1" not in notice
+        assert harness.list_stored_keys() == expected_keys
+
+
+def test_unacknowledged_entry_from_before_a_power_cut_is_no_lost_write(harness):
+    @harness.run_test
+    async def run_steps():
+        await harness.start_groups(1)
+        harness.add_nodes(2)
+        await harness.wait_until_stable()
+        [nodes] = harness.get_groups()
+        voter_ids = nodes[0].replica.log.configuration.get_voter_ids()
+        *_, follower, leader = sort_leader_last(
+            node for node in nodes if node.replica.identity.member_id in voter_ids
+        )
+        others = [node for node in nodes if node not in (follower, leader)]
+        expected_keys, last_index = get_keys(leader), leader.replica.log.last_index
+        cut_power(others)
+        request_id = generate_request_id(leader.host.get_wall_time(), leader.peer.runtime.rng)
+        leader.process.spawn(leader.peer.coordinator.delete(expected_keys[:1], None, request_id, 9))
+        await asyncio.sleep(0.4)
+        assert follower.replica.log.last_index > last_index
+        cut_power([follower, leader])
+        start_nodes(others)
+        await asyncio.sleep(10)
+        await harness.wait_until(lambda: all(node.replica for node in others))
+        for node in others:
+            await attempt_election(node)
+        await harness.wait_until(lambda: all(node.is_ready for node in others))
+        await asyncio.sleep(660)  # The group removes an absent member after 10 minutes.
+        assert len(others[0].replica.log.configuration.members) == len(others)
+        start_nodes([follower, leader])
+        await harness.wait_until(lambda: leader.drive.image.quarantined)
+        assert await collect_notices(harness) == {}
         assert harness.list_stored_keys() == expected_keys

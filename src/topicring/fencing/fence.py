@@ -36,8 +36,28 @@ class Restoration(msgspec.Struct, frozen=True, array_like=True):
         if self.group_id != other.group_id:
             return other.version <= self.version
         if (index := rules.find_fork_index(other.lineage, self.lineage)) is not None:
-            return not rules.has_own_commands(other.lineage, self.lineage, index)
+            return not _may_have_own_writes(other.lineage, self.lineage, index)
         return (other.lineage.command_position or other.position) <= self.position
+
+
+def _may_have_own_writes(own: Lineage, other: Lineage, fork_index: int) -> bool:
+    """Return whether `own` may have an acknowledged command that `other` lacks.
+
+    If only `other` knows `fork_index` as acknowledged, the tail of `own` has never committed, and
+    a member truncates it (`rules.is_fork_newer`). Only its acknowledged prefix counts then. `other`
+    has that up to the term before its recovery, whose leader had every earlier committed entry.
+    """
+    if own.command_position is None or not (
+        own.acknowledged_index < fork_index <= other.acknowledged_index
+    ):
+        return rules.has_own_commands(own, other, fork_index)
+    recovery, (term, _) = other.find_recovery(fork_index), own.command_position
+    return (
+        recovery is not None
+        and own.acknowledged_index > recovery.acknowledged_index
+        and term > recovery.previous_term
+        and rules.has_own_commands(own, other, fork_index)
+    )
 
 
 class Dispute(msgspec.Struct, frozen=True, array_like=True, order=True):
