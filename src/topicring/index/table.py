@@ -419,6 +419,15 @@ class DescriptorTable:
         if segment not in self._rewritten_segments:
             self._rewritten_segments.append(segment)
 
+    def rewrite_damaged_segments(self, store: FileStore) -> None:
+        """Copy the live rows of each damaged segment, which must be readable. This blocks."""
+        for segment in list(filter(self.find_damaged_file, self._segments)):
+            while segment.live_count:  # One merge takes only the rows that fit in a segment.
+                compaction = Compaction(MergePlan([segment]), self.list_dictionaries([segment]))
+                compaction.run(store)
+                self._install_compaction(compaction)
+        self._set_segments(self._segments)
+
     def plan_compaction(self, policy: MergePolicy) -> Compaction | None:
         """Return the merge that is due, or None; always None until the last one is finished."""
         if self._compaction is not None:

@@ -65,6 +65,9 @@ class RecoveryRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     rejected_copies: list[CopyReport] = []  # The rivals of the copies that `--keep` chooses.
     restored_copies: list[CopyReport] = []  # The quarantined copies that `--restore` chooses.
     replaced_groups: dict[str, str] = {}  # The range of each serving group that those replace.
+    # The unreadable descriptors in the chosen copies, by peer. Unset without any, so that a request
+    # without damage suits release 0.6.0 too.
+    damaged_counts: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def options(self) -> RecoveryOptions:

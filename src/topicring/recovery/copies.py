@@ -19,8 +19,10 @@ from topicring.protocol.commands import DecodedCommand, decode_command
 from topicring.protocol.method import Sender
 from topicring.raft.core.forks import build_lineage
 from topicring.raft.core.log import EntryLog
+from topicring.recovery.damage import find_unreadable_keys, repair_state
 from topicring.recovery.messages import (
     FETCH_CHUNK,
+    FETCH_COPY_ROWS,
     ChunkRequest,
     Import,
     MemberReport,
@@ -30,6 +32,7 @@ from topicring.recovery.messages import (
 from topicring.recovery.replay import LogReplay
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
+from topicring.replica.row_repair import encode_readable_rows
 from topicring.replica.state.history import RequestHistory
 from topicring.replica.state.range_state import RangeState
 from topicring.replica.state.snapshot import RangeCapture, StreamDecoder, count_record_files
@@ -51,6 +54,7 @@ class CopyReader:
         # A read delays the log's writes, and a peer that waits to delete a copy repeats its survey.
         self._reports: dict[object, list[MemberReport]] = {}  # By the state of the quarantine.
         context.endpoint.register(FETCH_CHUNK, self._handle_chunk_request)
+        context.endpoint.register(FETCH_COPY_ROWS, self._handle_row_request)
 
     def get_replica(self) -> Replica | None:
         return self._membership.replica or self._membership.fenced_replica
@@ -98,12 +102,19 @@ class CopyReader:
         return max(copies, key=lambda x: describe_stored_copy(x, local).last_position, default=None)
 
     async def load_state(self, identity: Identity | None) -> RangeState:
-        """Return a copy of the state with all entries applied: any may be acknowledged."""
-        state, _ = await self._replay_log(identity)
-        return state
+        """Return an intact copy of the state with all entries applied: any may be acknowledged."""
+        replay, _ = await self._replay_log(identity)
+        # The fence of this recovery lists every surveyed peer that may have these rows too.
+        peers = (peer for fence in self._membership.fences.fences[:1] for peer in fence.peers)
+        await repair_state(self._context, replay.state, peers)
+        return replay.state
 
     async def inspect_copy(self, identity: Identity) -> StateSummary:
-        state, committed_requests = await self._replay_log(identity)
+        replay, committed_requests = await self._replay_log(identity)
+        state = replay.state
+        unreadable_keys = await self._context.runtime.run_in_worker(
+            functools.partial(find_unreadable_keys, state)
+        )
         fences = self._membership.fences.fences
         unwritten_intervals = await self._context.runtime.run_in_worker(
             lambda: list(_find_unwritten_intervals(state.history, fences))
@@ -112,11 +123,14 @@ class CopyReader:
             summarize_state(state),
             committed_requests=committed_requests,
             unwritten_intervals=unwritten_intervals,
+            damaged_row_count=len(unreadable_keys) + replay.omitted_row_count,
+            has_lost_records=replay.has_lost_records,
         )
 
     async def find_missing_requests(self, search: RequestSearch) -> list[bool]:
         """A history keeps each request that it has applied, until its issue time has expired."""
-        history = (await self.load_state(search.identity)).history
+        replay, _ = await self._replay_log(search.identity)
+        history = replay.state.history
         return [
             any(
                 history.count_record_rows(key) < row_count and not history.is_expired(key)
@@ -125,13 +139,13 @@ class CopyReader:
             for sample in search.samples
         ]
 
-    async def _replay_log(self, identity: Identity | None) -> tuple[RangeState, dict[bytes, int]]:
-        """Return the state after all entries, and its `StateSummary.committed_requests`."""
+    async def _replay_log(self, identity: Identity | None) -> tuple[LogReplay, dict[bytes, int]]:
+        """Return the finished replay of all entries, and its `StateSummary.committed_requests`."""
         manifest, replica = self._context.manifest, self.get_replica()
         source: RangeCapture | Content
         commands: Iterable[tuple[int, DecodedCommand]]
         if identity is None:
-            return RangeState(manifest), {}
+            return LogReplay(manifest, Content(())), {}
         if replica and replica.identity == identity:
             source, commands = RangeCapture(replica.state), [*replica.machine.pending.items()]
             acknowledged_index = replica.log.acknowledged_index
@@ -144,7 +158,7 @@ class CopyReader:
             name = self._context.endpoint.local.name
             raise UnavailableError(f"peer {name} has changed its group since the survey")
 
-        def build_state() -> tuple[RangeState, dict[bytes, int]]:
+        def build_state() -> tuple[LogReplay, dict[bytes, int]]:
             # A survey writes nothing, because the disk may be full or failing.
             content = source if isinstance(source, Content) else source.persist(MemoryFileStore())
             replay, sample = LogReplay(manifest, content), None
@@ -153,7 +167,7 @@ class CopyReader:
                     sample = _sample_requests(replay.state)
                 replay.apply_command(command, index)
             state = replay.finish()
-            return state, _sample_requests(state) if sample is None else sample
+            return replay, _sample_requests(state) if sample is None else sample
 
         return await self._context.runtime.run_in_worker(build_state)
 
@@ -184,6 +198,17 @@ class CopyReader:
             successor = ChunkRequest(request.identity, request.interval, request.index + 1)
             self._exports[successor] = chunks
         return chunk
+
+    async def _handle_row_request(self, keys: bytes, _: Sender) -> list[bytes]:
+        async def read_rows(state: RangeState) -> bytes:
+            rows = state.table.select_keys(keys)
+            return await self._context.runtime.run_in_worker(lambda: encode_readable_rows(rows))
+
+        batches = [await read_rows(replica.state)] if (replica := self.get_replica()) else []
+        for report in await self.describe_quarantined_copies():
+            replay, _sample = await self._replay_log(report.identity)
+            batches.append(await read_rows(replay.state))
+        return batches
 
     async def _export_interval(self, identity: Identity, interval: Interval) -> Iterator[bytes]:
         state = await self.load_state(identity)

@@ -30,6 +30,9 @@ class StateSummary(msgspec.Struct, array_like=True):
     committed_requests: dict[bytes, int] = {}
     # Of an inspected log: the keys that it has not written since the fence of that generation.
     unwritten_intervals: list[tuple[int, Interval]] = []
+    # Of an inspected log: its unreadable rows, and the logged ones that its replay has to omit.
+    damaged_row_count: int = 0
+    has_lost_records: bool = False  # Some of its deduplication records are unreadable.
 
 
 class MemberReport(msgspec.Struct, array_like=True):
@@ -118,3 +121,6 @@ FETCH_CHUNK: Method[ChunkRequest, bytes | None] = Method(
 )
 # Returns for each sample whether the member's whole log lacks one of its requests.
 FIND_MISSING_REQUESTS: Method[RequestSearch, list[bool]] = Method(83, RequestSearch, list[bool])
+# Takes concatenated keys. Returns a batch of their readable rows for each copy on the receiver.
+# Needs protocol version 7.
+FETCH_COPY_ROWS: Method[bytes, list[bytes]] = Method(84, bytes, list[bytes], is_bulk=True)

@@ -8,6 +8,7 @@ import statistics
 from collections.abc import Container
 from datetime import UTC, datetime
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from topicring.curve.interval import KEY_SPACE
@@ -49,6 +50,7 @@ from topicring.recovery.request import (
     build_change_error,
     check_grant,
     compute_plan_id,
+    count_damaged_rows,
     describe_rejected_copies,
     describe_restored_copies,
     describe_takeovers,
@@ -157,6 +159,7 @@ class RecoveryProcedure:
             rejected_copies=describe_rejected_copies(plan),
             restored_copies=describe_restored_copies(plan),
             replaced_groups={f"{g.id:016x}": str(g.state.interval) for g in plan.replaced_groups},
+            damaged_counts=count_damaged_rows(plan) or UNSET,
             reachable_peer_count=len(survey.replies),
             unreachable_peers=sorted({p.name for p in survey.unreachable_peers} - former_names),
             former_peers=sorted(former_names),

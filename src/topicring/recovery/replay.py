@@ -23,8 +23,12 @@ class LogReplay:
 
     def __init__(self, manifest: Manifest, content: Content) -> None:
         self._lost_requests: set[bytes] = set()
-        self._omitted_row_count = 0
+        self.omitted_row_count = 0
         self.state = open_state(manifest, content, None, self._lost_requests)
+
+    @property
+    def has_lost_records(self) -> bool:
+        return bool(self._lost_requests)
 
     def apply_command(self, command: DecodedCommand, index: int) -> None:
         if not (self._lost_requests and isinstance(command, Write)):
@@ -32,7 +36,7 @@ class LogReplay:
             return
         for write in command.split_requests():
             if self._may_have_been_rejected(write):
-                self._omitted_row_count += write.row_count
+                self.omitted_row_count += write.row_count
             else:
                 apply_command(self.state, write, index)
 
@@ -42,7 +46,7 @@ class LogReplay:
                 "the copy has lost the deduplication records of %d requests; omitting %d logged "
                 "rows that may be duplicates",
                 len(self._lost_requests),
-                self._omitted_row_count,
+                self.omitted_row_count,
             )
             times_ms = set(map(get_issue_time_ms, self._lost_requests))
             self.state.history.add_evicted_spans((time_ms, time_ms) for time_ms in times_ms)

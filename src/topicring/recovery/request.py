@@ -1,6 +1,7 @@
 """Describes a plan for the administrator, and checks that a grant covers a plan. Pure."""
 
 import hashlib
+from collections import Counter
 
 import msgspec
 from msgspec.structs import replace
@@ -61,6 +62,15 @@ def describe_restored_copies(plan: Plan) -> list[CopyReport]:
     return [_describe_copy(interval, holder) for interval, holder in copies]
 
 
+def count_damaged_rows(plan: Plan) -> dict[str, int]:
+    """Return the damaged rows of the chosen copies, by peer."""
+    holders = {c.copy.holder.member.identity: c.copy.holder for c in plan.choices if c.copy}
+    counts: Counter[str] = Counter()
+    for holder in holders.values():
+        counts[holder.name] += holder.state.damaged_row_count
+    return dict(+counts)
+
+
 def _describe_copy(interval: Interval, holder: SurveyedCopy) -> CopyReport:
     group, state = f"{holder.group_id:016x}", holder.state
     return CopyReport(str(interval), holder.name, group, state.row_count, state.last_write_time)
@@ -105,6 +115,9 @@ def _find_difference(
         return f"the grant does not give up the groups {', '.join(sorted(group_ids))}"
     if current.is_minority and not granted.is_minority:
         return "this peer reaches at most half of the ranges, which the grant does not allow"
+    damaged_counts = Counter(current.damaged_counts or {}) - Counter(granted.damaged_counts or {})
+    if damaged_counts:
+        return f"the copy on {min(damaged_counts)} has damage that the grant does not state"
     if _get_fixed_parts(granted) != _get_fixed_parts(current):
         return "the ranges, their new owners or their copies are not those of the grant"
     return None

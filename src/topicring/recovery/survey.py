@@ -247,7 +247,7 @@ async def _inspect_copies(
         variant = report.identity if is_best else report.lineage.acknowledged_index
         distinct.setdefault((*_get_log_key(report), variant), report)
     copies = await gather_results(*map(inspect_copy, distinct.values()))
-    copies = await _mark_lost_writes(endpoint, copies)
+    copies = await _mark_lost_writes(endpoint, _prefer_intact_copy(copies))
     return [
         copy
         for copy in copies
@@ -255,6 +255,17 @@ async def _inspect_copies(
         or copy.has_lost_writes
         or _get_log_key(copy.member) != _get_log_key(ranked[0])
     ]
+
+
+def _prefer_intact_copy(copies: list[SurveyedCopy]) -> list[SurveyedCopy]:
+    """Move the least damaged one of the logs that equal the first to the front."""
+    equal_copies = (c for c in copies if _get_log_key(c.member) == _get_log_key(copies[0].member))
+    best = min(
+        equal_copies,
+        key=lambda copy: (copy.state.has_lost_records, copy.state.damaged_row_count),
+        default=None,
+    )
+    return sorted(copies, key=lambda copy: copy is not best)
 
 
 def _get_log_key(report: MemberReport) -> tuple[object, ...]:

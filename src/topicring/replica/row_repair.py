@@ -20,6 +20,7 @@ from topicring.protocol.method import Method
 from topicring.raft.driver.log import ReplicatedLog
 from topicring.replica.context import ReplicaContext
 from topicring.replica.state.machine import RangeMachine
+from topicring.replica.state.range_state import RangeState
 from topicring.storage.errors import CorruptDataError
 from topicring.storage.files import FileRef
 
@@ -56,13 +57,13 @@ class RowRepairer:
             for keys in key_groups:
                 if byte_count >= _MAX_BYTES_PER_ATTEMPT:
                     return True
-                byte_count += await self._replace_rows(table, keys)
+                byte_count += await self._replace_rows(keys)
             table.request_rewrite(span.segment)
             has_new_rewrite |= file.ref not in self._rewritten_refs
             self._rewritten_refs.add(file.ref)
         return has_new_rewrite or byte_count > 0
 
-    async def _replace_rows(self, table: DescriptorTable, keys: bytes) -> int:
+    async def _replace_rows(self, keys: bytes) -> int:
         """Return the size of the rows that were replaced."""
         missing_keys, byte_count = set(split_keys(keys)), 0
         for peer in self._list_sources():
@@ -73,10 +74,9 @@ class RowRepairer:
                 self._failed_names.add(peer.name)
                 continue
             batch = DescriptorBatch.decode(reply, self._context.manifest.dimensions)
-            if len(batch := _select_identical_rows(table, batch)):
-                table.upsert(batch, self._machine.state.dictionary)
-                byte_count += batch.byte_count
-                missing_keys.difference_update(split_keys(batch.key_data))
+            batch = replace_identical_rows(self._machine.state, batch)
+            byte_count += batch.byte_count if len(batch) else 0
+            missing_keys.difference_update(split_keys(batch.key_data))
             if not missing_keys:
                 break
         return byte_count
@@ -93,13 +93,29 @@ class RowRepairer:
 
 def encode_readable_rows(rows: RowSelection) -> bytes:
     """Return the reply to FETCH_ROWS. This blocks."""
+    return _read_intact_rows(rows).encode()
+
+
+def list_damaged_keys(table: DescriptorTable) -> list[bytes]:
+    """Return the sorted keys of the unreadable rows in files with known damage. This blocks."""
+    keys: set[bytes] = set()
+    for span in table.capture().spans:
+        if table.find_damaged_file(span.segment):
+            rows = RowSelection.from_rows(span.segment, span.list_live_rows())
+            for group in _list_unreadable_keys(rows):
+                intact_keys = _read_intact_rows(table.select_keys(group)).key_data
+                keys |= set(split_keys(group)).difference(split_keys(intact_keys))
+    return sorted(keys)
+
+
+def _read_intact_rows(rows: RowSelection) -> DescriptorBatch:
     with contextlib.suppress(CorruptDataError):
-        return rows.read_batch().encode()
+        return rows.read_batch()
     batches = []
     for index in range(len(rows)):
         with contextlib.suppress(CorruptDataError):
             batches.append(rows.slice(index, index + 1).read_batch())
-    return DescriptorBatch.concatenate(batches, rows.dimensions).encode()
+    return DescriptorBatch.concatenate(batches, rows.dimensions)
 
 
 def _list_unreadable_keys(rows: RowSelection) -> list[bytes]:
@@ -114,12 +130,17 @@ def _list_unreadable_keys(rows: RowSelection) -> list[bytes]:
     return key_groups
 
 
-def _select_identical_rows(table: DescriptorTable, batch: DescriptorBatch) -> DescriptorBatch:
-    """The source may be ahead of this member's log, or behind it. A key determines its vector."""
-    own = table.select_keys(batch.key_data)
+def replace_identical_rows(state: RangeState, batch: DescriptorBatch) -> DescriptorBatch:
+    """Store and return the rows of `batch` whose key and digest `state` already has.
+
+    The source may be ahead of this log, or behind it. A key determines its vector.
+    """
+    own = state.table.select_keys(batch.key_data)
     own_rows = set(
         zip(split_keys(own.gather_key_data()), own.gather_digests().tolist(), strict=True)
     )
     digests = np.frombuffer(compute_payload_digests(batch), np.uint64).tolist()
     rows = enumerate(zip(split_keys(batch.key_data), digests, strict=True))
-    return batch.take([index for index, row in rows if row in own_rows])
+    batch = batch.take([index for index, row in rows if row in own_rows])
+    state.table.upsert(batch, state.dictionary)
+    return batch

@@ -22,10 +22,16 @@ LEADER_LOSS_DELAY = 10.0
 class RecoveryHarness:
     """An exchange whose ranges move only when a test requests it."""
 
-    def __init__(self, seed, monkeypatch):
+    def __init__(self, seed, monkeypatch, **options):
         self.scheduler = Scheduler(seed)
         scenario = generate_scenario(
-            seed, peers_per_host=1, group_size=5, metric="l2", faults=(), convergence_timeout=200.0
+            seed,
+            peers_per_host=1,
+            group_size=5,
+            metric="l2",
+            faults=(),
+            convergence_timeout=200.0,
+            **options,
         )
         self.exchange = Exchange(self.scheduler, scenario)
         self.workload = Workload(self.exchange)

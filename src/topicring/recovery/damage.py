@@ -1,0 +1,65 @@
+"""Finds the damage in a copy, and removes it before a recovery uses that copy.
+
+The new owner is the only member with rows, and no peer accepts a file that fails its checksum. So a
+damaged file would keep its group from ever getting a second member.
+"""
+
+import contextlib
+import functools
+import logging
+from collections import deque
+from collections.abc import Iterable
+
+from topicring.model.batch import DescriptorBatch
+from topicring.model.errors import TopicringError
+from topicring.model.keys import split_keys
+from topicring.model.ring import PeerInfo
+from topicring.model.versions import PROTOCOL_VERSION_7
+from topicring.recovery.messages import FETCH_COPY_ROWS
+from topicring.replica.context import ReplicaContext
+from topicring.replica.row_repair import list_damaged_keys, replace_identical_rows
+from topicring.replica.state.range_state import RangeState
+from topicring.runtime.tasks import gather_results
+from topicring.storage.errors import CorruptDataError
+from topicring.storage.file_store import read_verified_blocks
+
+logger = logging.getLogger(__name__)
+
+ROWS_PER_FETCH = 512  # About 10 MiB at most.
+FETCH_TIMEOUT = 30.0  # The source may have to load a quarantined copy.
+
+
+def find_unreadable_keys(state: RangeState) -> list[bytes]:
+    """Verify every file of the rows, and return the keys in damaged blocks, sorted. This blocks."""
+    for file in state.table.list_files():
+        with contextlib.suppress(CorruptDataError):  # The file records its damage.
+            deque(read_verified_blocks(file), 0)
+    return list_damaged_keys(state.table)
+
+
+async def repair_state(
+    context: ReplicaContext, state: RangeState, peers: Iterable[PeerInfo]
+) -> None:
+    """Take the unreadable rows from the copies on `peers`, and delete those that none of them has.
+
+    Afterwards, `state` refers to no damaged file. Nothing else may use it meanwhile.
+    """
+    run_in_worker = context.runtime.run_in_worker
+    keys = await run_in_worker(functools.partial(find_unreadable_keys, state))
+    missing_keys = set(keys)
+
+    async def fetch_rows(peer: PeerInfo) -> None:
+        with contextlib.suppress(TopicringError):
+            for start in range(0, len(keys), ROWS_PER_FETCH):
+                request = b"".join(keys[start : start + ROWS_PER_FETCH])
+                reply = await context.endpoint.call(peer, FETCH_COPY_ROWS, request, FETCH_TIMEOUT)
+                for data in reply:
+                    batch = DescriptorBatch.decode(data, context.manifest.dimensions)
+                    replaced = replace_identical_rows(state, batch)
+                    missing_keys.difference_update(split_keys(replaced.key_data))
+
+    await gather_results(*(fetch_rows(p) for p in peers if p.version >= PROTOCOL_VERSION_7))
+    for key in sorted(missing_keys):
+        logger.error("deleting descriptor %s: no reachable copy of it is readable", key.hex())
+    state.table.delete(b"".join(sorted(missing_keys)), None)
+    await run_in_worker(lambda: state.table.rewrite_damaged_segments(context.disk.files))

@@ -1,0 +1,108 @@
+"""`recover` founds no group from a damaged file, and loses only the rows that no copy has."""
+
+import asyncio
+
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
+
+from tests.support.simulation.damage_steps import (
+    damage_row,
+    find_unreadable_keys,
+    list_segment_paths,
+)
+from tests.support.simulation.recovery_harness import (
+    LEADER_LOSS_DELAY,
+    RecoveryHarness,
+    get_keys,
+    sort_leader_last,
+)
+from tests.support.simulation.recovery_operator import execute_plan, preview_recovery
+from topicring.model.errors import UnavailableError
+from topicring.replica.row_repair import RowRepairer
+
+
+@pytest.fixture
+def harness(monkeypatch):
+    async def repair_nothing(_):
+        return False
+
+    # A running member repairs the damage that it knows of, but not before every recovery.
+    monkeypatch.setattr(RowRepairer, "repair_segments", repair_nothing)
+    harness = RecoveryHarness(0, monkeypatch, metadata_bytes=4000)
+    harness.exchange.monitor.observe_replica = lambda _: None
+    return harness
+
+
+async def lose_majority(harness, is_second_behind=False):
+    """Return the two survivors, and their rows."""
+    [nodes] = await harness.start_groups(1)
+    first, second, *lost = sort_leader_last(nodes)
+    for node in (first, second):
+        await list_segment_paths(node)
+    if is_second_behind:
+        second.kill()
+        await harness.register_rows(5)
+        await asyncio.sleep(2)
+    keys = get_keys(first)
+    harness.destroy_nodes(lost)
+    if is_second_behind:
+        second.start()
+    await asyncio.sleep(LEADER_LOSS_DELAY)
+    return first, second, keys
+
+
+async def check_recovered_range(harness, expected_keys):
+    harness.add_nodes(3)
+    await harness.wait_until(lambda: all(n.is_ready for n in harness.exchange.nodes.values()))
+    [nodes] = harness.get_groups()
+    assert len(nodes) == 5
+    for node in nodes:
+        assert get_keys(node) == expected_keys and not find_unreadable_keys(node)
+    await harness.register_rows(1)
+
+
+@pytest.mark.parametrize("damaged_index", [0, 1])
+def test_intact_copy_is_preferred_to_an_equal_damaged_one(harness, damaged_index):
+    @harness.run_test
+    async def run_steps():
+        *survivors, keys = await lose_majority(harness)
+        damage_row(survivors[damaged_index], 0.5)
+        report = await preview_recovery(survivors[0])
+        assert [takeover.peer for takeover in report.takeovers] == [
+            survivors[1 - damaged_index].name
+        ]
+        assert report.damaged_counts is UNSET
+        await execute_plan(survivors[0], report)
+        await check_recovered_range(harness, keys)
+
+
+@pytest.mark.parametrize("is_second_behind", [False, True])
+def test_damaged_rows_are_taken_from_another_copy(harness, is_second_behind):
+    @harness.run_test
+    async def run_steps():
+        first, second, keys = await lose_majority(harness, is_second_behind)
+        damage_row(first, 0.3)
+        damage_row(second, 0.7)
+        report = await preview_recovery(first)
+        [count] = report.damaged_counts.values()
+        assert count > 0
+        await execute_plan(first, report)
+        await check_recovered_range(harness, keys)
+
+
+def test_rows_without_a_readable_copy_need_the_grant_and_are_deleted(harness, capsys):
+    @harness.run_test
+    async def run_steps():
+        first, second, keys = await lose_majority(harness)
+        for node in (first, second):
+            damage_row(node, 0.5)
+        report = await preview_recovery(first)
+        lost_keys = find_unreadable_keys(first) & find_unreadable_keys(second)
+        assert lost_keys and sum(report.damaged_counts.values()) >= len(lost_keys)
+        with pytest.raises(UnavailableError, match="damage that the grant does not state"):
+            await execute_plan(first, replace(report, damaged_counts=UNSET))
+        await execute_plan(first, report)
+        await check_recovered_range(harness, [key for key in keys if key not in lost_keys])
+        output = capsys.readouterr().out
+        assert all(f"deleting descriptor {key.hex()}" in output for key in lost_keys)
