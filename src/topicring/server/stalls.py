@@ -1,13 +1,14 @@
 """Logs each stall of the event loop, with what every thread was running."""
 
 import asyncio
+import faulthandler
 import logging
 import os
-import sys
+import re
 import threading
 import time
-import traceback
 from pathlib import Path
+from typing import BinaryIO
 
 logger = logging.getLogger(__name__)
 
@@ -18,6 +19,9 @@ STALL_MESSAGE = "the event loop stalled"
 
 _TICK_PERIOD = 0.002
 _STACK_DEPTH = 6
+# The calling thread's heading begins with "Current thread".
+_THREAD_PATTERN = re.compile(r"^Thread (0x\w+).*\n((?:  .*\n)*)", re.MULTILINE)
+_FRAME_PATTERN = re.compile(r'File "(.*)", line (\S+) in (.*)')
 
 
 async def log_stalls() -> None:
@@ -54,15 +58,26 @@ class _StallDetector:
 
     def _sample_stacks(self) -> None:
         """A call that holds the GIL delays the sample until it returns, and so appears in it."""
-        while not self._stopped.wait(self._threshold / 2):
-            if not self._stacks and time.monotonic() - self._due_time > self._threshold / 2:
-                frames = sys._current_frames()
-                self._stacks = {
-                    thread.name: " < ".join(
-                        f"{Path(frame.f_code.co_filename).name}:{line} {frame.f_code.co_name}"
-                        for frame, line in list(traceback.walk_stack(top))[:_STACK_DEPTH]
-                    )
-                    for thread in threading.enumerate()
-                    if thread.name != "stalls" and (top := frames.get(thread.ident or 0))
-                }
-                del frames
+        with os.fdopen(os.memfd_create("stacks"), "r+b", buffering=0) as file:
+            while not self._stopped.wait(self._threshold / 2):
+                if not self._stacks and time.monotonic() - self._due_time > self._threshold / 2:
+                    self._stacks = capture_stacks(file)
+
+
+def capture_stacks(file: BinaryIO) -> dict[str, str]:
+    """Return the innermost calls of every other thread, by its name. It overwrites `file`.
+
+    `faulthandler` keeps the GIL, and creates no frame object. Python code that walks the frames of
+    a running thread can crash the interpreter, and keeps their locals alive after they return.
+    """
+    file.truncate(file.seek(0))
+    faulthandler.dump_traceback(file.fileno(), all_threads=True)
+    file.seek(0)
+    names = {thread.ident: thread.name for thread in threading.enumerate()}
+    return {
+        names.get(int(ident, 16), ident): " < ".join(
+            f"{Path(path).name}:{line} {function}"
+            for path, line, function in _FRAME_PATTERN.findall(frames)[:_STACK_DEPTH]
+        )
+        for ident, frames in _THREAD_PATTERN.findall(file.read().decode(errors="replace"))
+    }

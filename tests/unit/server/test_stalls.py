@@ -1,5 +1,6 @@
 import asyncio
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from topicring.server.stalls import STALL_MESSAGE, THRESHOLD_VARIABLE, log_stalls
 
@@ -25,3 +26,24 @@ async def test_detector_is_off_by_default_and_with_an_invalid_threshold(monkeypa
     monkeypatch.setenv(THRESHOLD_VARIABLE, "soon")
     await log_stalls()
     assert caplog.messages == [f"{THRESHOLD_VARIABLE} must be a positive integer, got 'soon'"]
+
+
+async def test_sample_keeps_no_local_of_another_thread_alive(monkeypatch, caplog):
+    """A referenced frame keeps its locals, such as a view that keeps a buffer from growing."""
+    monkeypatch.setenv(THRESHOLD_VARIABLE, "20")
+    buffer = bytearray(1)
+
+    def hold_view():
+        view = memoryview(buffer)
+        time.sleep(0.3)
+        return len(view)
+
+    task = asyncio.create_task(log_stalls())
+    await asyncio.sleep(0.01)
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(hold_view).result()
+    buffer += bytes(100)
+    await asyncio.sleep(0.01)
+    task.cancel()
+    stalls = [record for record in caplog.records if record.message == STALL_MESSAGE]
+    assert any("hold_view" in stack for stall in stalls for stack in stall.stacks.values())

@@ -181,15 +181,18 @@ class RecordRun:
         self._update_index()
         if not len(matches := self._index.find_keys(keys)):
             return None
-        part_table = np.frombuffer(self._parts, _PART)
-        part_numbers = part_table["stop"].searchsorted(matches[:, 1], "right")
+        # No local holds a view: a frame that outlives the call would stop `add_part` from resizing.
+        part_numbers = np.frombuffer(self._parts, _PART)["stop"].searchsorted(
+            matches[:, 1], "right"
+        )
         if parts is not None:
             is_selected = np.isin(part_numbers, parts)
             matches, part_numbers = matches[is_selected], part_numbers[is_selected]
         key_indices, rows = matches.T
         outcomes = np.frombuffer(self._outcomes, np.uint8)[rows]
         digests = decode_digests(self._digests, rows)
-        return KeyRecords(key_indices, outcomes, digests, part_table[part_numbers])
+        part_rows = np.frombuffer(self._parts, _PART)[part_numbers]
+        return KeyRecords(key_indices, outcomes, digests, part_rows)
 
     def _get_stop(self, part: int) -> int:
         stop: int = _PART_FORMAT.unpack_from(self._parts, part * _PART_FORMAT.size)[2]
