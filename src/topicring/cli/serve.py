@@ -240,6 +240,7 @@ def serve_peer(
     with hold_pid_file(pid_file) if pid_file else nullcontext():
         # These load numba, which `--help` should not.
         from topicring.server.process import has_other_workers, run_peer_process
+        from topicring.server.streams import exit_process
 
         if worker_count == 1 and not has_other_workers(settings):
             run_peer_process(settings)
@@ -247,3 +248,4 @@ def serve_peer(
             from topicring.server.supervisor.supervisor import run_supervisor
 
             run_supervisor(settings, worker_count)
+    exit_process(0)

@@ -10,7 +10,7 @@ import select
 import sys
 import threading
 import time
-from typing import Any
+from typing import Any, NoReturn
 
 MAX_QUEUED_WRITES = 4096
 _FLUSH_TIMEOUT = 1.0
@@ -90,3 +90,9 @@ def replace_standard_error() -> QueuedOutput:
     sys.stderr = io.TextIOWrapper(stream, "utf-8", "backslashreplace", write_through=True)
     atexit.register(output.flush)
     return output
+
+
+def exit_process(exit_code: int) -> NoReturn:
+    """Exit without joining threads. A download or a merge may run for minutes after a stop."""
+    sys.stderr.flush()
+    os._exit(exit_code)

@@ -17,6 +17,7 @@ def run_serve(tmp_path):
     def run_command(*arguments):
         with (
             mock.patch("topicring.server.process.has_other_workers", lambda _: False),
+            mock.patch("topicring.server.streams.exit_process"),
             mock.patch("topicring.server.process.run_peer_process") as run_peer,
         ):
             result = CliRunner().invoke(serve_peer, [*required, *arguments])

@@ -88,6 +88,19 @@ def test_stop_signal_and_a_client_arrive_together(host):
         client.recv(1)
 
 
+def test_dialer_takes_the_descriptor_of_a_listener_that_a_stop_has_closed(host):
+    signal_reader, signal_writer = socket.socketpair()
+    with signal_writer:
+        host.dispatcher.watch_socket(signal_reader, host.dispatcher.close_http_listeners)
+        signal_writer.send(b"x")
+        dialers = [host.connect(host.peer_address) for _ in range(6)]
+        host.connect(host.http_address)
+        host.dispatcher.dispatch_connections(10)
+        signal_reader.recv(1)
+        dialers[0].send(build_client_hello("worker-2"))
+        assert host.accept_connection()[0] == 2
+
+
 def test_clients_go_in_turn_to_the_best_workers(host):
     assert host.dispatch_clients(6) == [1, 1, 2, 2, 3, 3]
     host.table.get_slot(1).heartbeat_time = time.monotonic() - 10
@@ -139,11 +152,10 @@ def build_range_map(versions, memory_bytes=0):
     return range_map
 
 
-def test_no_worker_is_added_beside_release_0_5_or_if_the_range_would_not_fit():
+def test_no_worker_is_added_if_the_range_would_not_fit():
     level = encode_capacity(GIB)
     local = PeerInfo("p0", "", "", "", memory_level=level, disk_level=level)
     assert find_growth_obstacle(build_range_map([6, 6, 6]), local) is None
-    assert "0.5.0, such as p2" in find_growth_obstacle(build_range_map([6, 6, 5]), local)
     large_map = build_range_map([6, 6, 6], memory_bytes=GIB)
     assert "lower --workers" in find_growth_obstacle(large_map, local)
     assert find_growth_obstacle(large_map, replace(local, name="other")) is None

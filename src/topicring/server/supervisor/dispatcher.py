@@ -83,7 +83,8 @@ class Dispatcher:
         self._resume_listeners()
         for key, _ in events:
             # An earlier callback may have closed this socket, as a stop does the HTTP listeners.
-            if key.fd in self._selector.get_map():
+            # A socket that was accepted since then may have the same descriptor number.
+            if self._selector.get_map().get(key.fd) is key:
                 key.data()
         limit = limit_connection_count(MAX_QUEUED_HANDSHAKES, HANDSHAKE_DESCRIPTOR_SHARE)
         while deadlines := self._dialer_deadlines:
