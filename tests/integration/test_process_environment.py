@@ -88,6 +88,34 @@ def test_stop_ends_at_its_deadline_if_the_disk_hangs(peer):
             run.kill()
 
 
+def test_finished_stop_does_not_wait_for_a_thread(peer):
+    script = (
+        "import concurrent.futures, time; from topicring.cli.main import main; "
+        "pool = concurrent.futures.ThreadPoolExecutor(); pool.submit(time.sleep, 3600); main()"
+    )
+    arguments = peer.command[peer.command.index("serve") :]
+    with subprocess.Popen([sys.executable, "-c", script, *arguments]) as run:
+        try:
+            wait_until(lambda: fetch_status(peer))
+            run.terminate()
+            assert run.wait(TIMEOUT) == 0
+        finally:
+            run.kill()
+
+
+def test_zstandard_without_batch_functions_is_refused_with_the_remedy(peer):
+    script = (
+        "import zstandard; zstandard.backend_features = {'buffer_types'}; "
+        "from topicring.cli.main import main; main()"
+    )
+    arguments = peer.command[peer.command.index("serve") :]
+    run = subprocess.run(
+        [sys.executable, "-c", script, *arguments], capture_output=True, timeout=TIMEOUT
+    )
+    assert run.returncode == 1 and b"pip install --force-reinstall" in run.stderr
+    assert b"Traceback" not in run.stderr
+
+
 def test_pid_1_obeys_sigterm_while_the_kernels_compile(start_process, tmp_path):
     prefix = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-child"]
     if subprocess.run([*prefix, sys.executable, "-V"], capture_output=True).returncode:

@@ -9,6 +9,7 @@ import numpy as np
 import zstandard
 
 from topicring.index.spans import Offsets, Spans
+from topicring.model.errors import TopicringError
 
 DICTIONARY_BYTES = 32 << 10  # 112 KiB compressed no better.
 # Of a table's cold payloads. Fewer take little space, and its queries then decompress nothing.
@@ -18,6 +19,16 @@ _LEVEL = 1
 HOLDOUT_STEP = 8  # One sample in this many measures a dictionary, and does not train it.
 # A dictionary is replaced once new payloads compress this much worse than its own sample did.
 _MAX_RATIO_GROWTH = 1.1
+
+
+def check_zstandard_build() -> None:
+    """One call for each payload would release the GIL each time, and so wait for the event loop."""
+    required = {"buffer_types", "multi_compress_to_buffer", "multi_decompress_to_buffer"}
+    if missing := sorted(required - zstandard.backend_features):
+        raise TopicringError(
+            f"this build of zstandard lacks {', '.join(missing)}, as conda-forge's does; install "
+            "the wheel from PyPI with `pip install --force-reinstall --only-binary :all: zstandard`"
+        )
 
 
 class Dictionary:

@@ -15,6 +15,7 @@ import numpy as np
 from topicring.coordinator import coordinator
 from topicring.curve.jit import find_cold_cache
 from topicring.index import compilation, landmarks
+from topicring.index.compression import check_zstandard_build
 from topicring.index.key_index import warm_up_key_index
 from topicring.index.search.traversal import find_nearest_rows
 from topicring.model.batch import build_batch
@@ -34,6 +35,7 @@ _GIL_SWITCH_INTERVAL = 0.0005
 @functools.cache
 def prepare_process(manifest: Manifest) -> None:
     """Raise limits and load every kernel. Starts no thread, so a fork may follow."""
+    check_zstandard_build()
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     sys.setswitchinterval(_GIL_SWITCH_INTERVAL)
