@@ -16,7 +16,7 @@ from topicring.cli.operator_options import (
 )
 from topicring.cluster.manifest import build_manifest, describe_fit, describe_width
 from topicring.model.errors import InvalidRequestError
-from topicring.runtime.files import path_exists
+from topicring.runtime.files import create_directory, path_exists
 from topicring.server.compilation_log import print_compilation_log
 from topicring.trust import certificates
 from topicring.trust.authority import (
@@ -109,7 +109,7 @@ def issue_peer(
     credentials = authority.issue_peer(
         name, institution=institution, lifetime=days * SECONDS_PER_DAY
     )
-    output.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    create_directory(output.parent)
     credentials.save(output, overwrite=overwrite)
     click.echo(
         f"Wrote {output} for peer {credentials.name}, valid until "

@@ -12,6 +12,7 @@ from topicring.cli.operator_options import EXISTING_FILE, OUTPUT_FILE, add_excha
 from topicring.cli.terminal import check_standard_stream, escape_text, print_line
 from topicring.model.errors import InvalidRequestError
 from topicring.model.recovery import GRANT_LIFETIME, CopyReport, RecoveryRequest, TakeoverReport
+from topicring.runtime.files import write_output_file
 from topicring.trust.authority import Authority
 from topicring.trust.recovery_grant import check_request, read_recovery_file, sign_grant
 
@@ -59,9 +60,8 @@ def grant_recovery(
         ) from error
     for line in describe_request(request):
         print_line(line)
-    output.write_text(
-        confirm_and_sign(authority, request, is_minority_allowed, is_confirmed) + "\n"
-    )
+    grant = confirm_and_sign(authority, request, is_minority_allowed, is_confirmed)
+    write_output_file(output, f"{grant}\n".encode())
     print_line(
         f"Send {output} to the operator, who has {GRANT_LIFETIME / 60:.0f} minutes to run "
         "`topicring recover --grant GRANT`."
@@ -117,6 +117,10 @@ def describe_request(request: RecoveryRequest) -> Iterator[str]:
         yield f"{copy.range} DOES WITHOUT the copy of group {copy.group} on {copy.peer}."
         yield from _describe_content(copy)
         yield "  LOST: registrations and deletions that only it has. It is quarantined."
+    for name, count in (request.damaged_counts or {}).items():
+        yield ""
+        yield f"The copy on {name} IS DAMAGED. Descriptors that it cannot supply: {count:,}"
+        yield f"  MAY BE LOST: those that no other copy supplies. The log of {name} reports them."
     yield ""
 
 

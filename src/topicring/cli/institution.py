@@ -6,6 +6,7 @@ import click
 import msgspec
 
 from topicring.cli.operator_options import EXISTING_FILE, OUTPUT_FILE, add_exchange_directory_option
+from topicring.runtime.files import write_output_file
 from topicring.trust import admission, certificates
 from topicring.trust.authority import Authority
 from topicring.trust.names import is_own_publisher
@@ -26,7 +27,7 @@ def request_admission(exchange_directory: Path, name: str, output: Path | None) 
     """
     request, fingerprint = admission.request_admission(exchange_directory, name)
     output = output or Path(f"{name}.csr")
-    output.write_text(request)
+    write_output_file(output, request.encode())
     click.echo(
         f"Send {output} to the administrator. Its fingerprint is {fingerprint}.\n"
         f"Back up {exchange_directory} and keep it private: it holds the institution's key."
@@ -80,7 +81,7 @@ def admit_institution(
         max_peers=max_peers,
     )
     output = output or Path(f"{name}.admission.json")
-    output.write_bytes(msgspec.json.format(msgspec.json.encode(answer)))
+    write_output_file(output, msgspec.json.format(msgspec.json.encode(answer)))
     click.echo(
         f"Send {output} to {name}, once it has confirmed its fingerprint, {fingerprint}.\n"
         f"The exchange's fingerprint is {_compute_exchange_fingerprint(authority)}."

@@ -21,6 +21,7 @@ from topicring.cluster.state import ClusterDirectory, ClusterState
 from topicring.model.errors import ForbiddenError, InvalidRequestError
 from topicring.model.recovery import RecoveryOptions, RecoveryReport
 from topicring.model.ring import COPY_COUNT
+from topicring.runtime.files import write_output_file
 from topicring.server.control import send_command
 from topicring.server.pid_file import find_process
 from topicring.trust.authority import Authority
@@ -168,7 +169,7 @@ def recover_ranges(
 
     if request_path:
         content = msgspec.json.format(msgspec.json.encode(report.build_request()))
-        request_path.write_bytes(content + b"\n")
+        write_output_file(request_path, content + b"\n")
     elif not mode_count:
         if exchange_directory is None and (cluster := _find_local_cluster(data_directory)):
             exchange_directory = Path(cluster.exchange_dir)

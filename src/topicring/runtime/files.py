@@ -17,6 +17,8 @@ from typing import BinaryIO
 
 # Marks a file or directory that is not yet complete, or is being deleted.
 TEMPORARY_SUFFIX = ".tmp"
+# What `link` returns on a file system without hard links, such as FAT or some FUSE ones.
+NO_LINK_ERRORS = frozenset({errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS})
 
 
 def get_state_directory() -> Path:
@@ -106,10 +108,30 @@ def open_replacement(
         if overwrite:
             temporary_path.replace(path)
         else:
-            # Unlike a rename, a link fails if the target exists.
-            path.hardlink_to(temporary_path)
+            _rename_exclusively(temporary_path, path)
     finally:
         temporary_path.unlink(missing_ok=True)
+
+
+def _rename_exclusively(source: Path, target: Path) -> None:
+    """Give `source` the name `target`, or raise `FileExistsError`. Its old name may remain."""
+    try:
+        target.hardlink_to(source)
+    except OSError as error:
+        if error.errno not in NO_LINK_ERRORS:
+            raise
+        target.touch(0o600, exist_ok=False)  # Unlike a link, a crash can leave this empty.
+        source.replace(target)
+
+
+def write_output_file(path: Path, content: bytes) -> None:
+    """Write a file that the user has named, which may also be a pipe or a device, durably."""
+    with path.open("wb") as file:
+        file.write(content)
+        file.flush()
+        if stat.S_ISREG(os.fstat(file.fileno()).st_mode):
+            os.fsync(file.fileno())
+            sync_directory(path.resolve().parent)
 
 
 def write_private_file(

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 import xxhash
 
-from topicring.runtime.files import TEMPORARY_SUFFIX
+from topicring.runtime.files import NO_LINK_ERRORS, TEMPORARY_SUFFIX
 from topicring.storage.disk import get_margin_bytes
 from topicring.storage.errors import CorruptDataError, DiskFailedError, DiskFullError
 from topicring.storage.file_system import (
@@ -32,7 +32,7 @@ STAGING_NAME = "files" + TEMPORARY_SUFFIX
 # The largest folio. `drop_cache` skips one that it covers only in part.
 _BLOCK_BYTES = 2 << 20
 _BYTES_PER_SPACE_CHECK = 1 << 20
-_LINK_UNSUPPORTED_ERRORS = errno.EPERM, errno.EOPNOTSUPP, errno.EXDEV, errno.EMLINK
+_LINK_UNSUPPORTED_ERRORS = NO_LINK_ERRORS | {errno.EXDEV, errno.EMLINK}
 
 _Releases = deque[tuple[OpenFile, str | None]]  # Each with its staged path.
 

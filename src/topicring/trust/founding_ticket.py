@@ -60,15 +60,19 @@ def spend_ticket(authority: Authority) -> Iterator[None]:
         if not os.fstat(file.fileno()).st_nlink:
             _raise_missing_ticket(authority)
         yield
-        path = _get_ticket_path(authority)
-        path.unlink(missing_ok=True)
-        sync_directory(path.parent)
+        _delete_ticket(authority)
 
 
 def discard_ticket(authority: Authority) -> None:
     """Delete the ticket, if any, of an exchange that has a ring which was founded without it."""
     with contextlib.suppress(OSError):
-        _get_ticket_path(authority).unlink()
+        _delete_ticket(authority)
+
+
+def _delete_ticket(authority: Authority) -> None:
+    path = _get_ticket_path(authority)
+    path.unlink(missing_ok=True)
+    sync_directory(path.parent)  # Otherwise a power loss restores it.
 
 
 def _get_ticket_path(authority: Authority) -> Path:

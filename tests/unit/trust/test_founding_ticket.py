@@ -1,5 +1,7 @@
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
+from unittest import mock
 
 import pytest
 from click.testing import CliRunner
@@ -7,7 +9,12 @@ from click.testing import CliRunner
 from topicring.cli.main import main
 from topicring.model.errors import InvalidRequestError
 from topicring.trust.authority import Authority
-from topicring.trust.founding_ticket import check_declarations, create_ticket, spend_ticket
+from topicring.trust.founding_ticket import (
+    check_declarations,
+    create_ticket,
+    discard_ticket,
+    spend_ticket,
+)
 from topicring.trust.ring_file import RingFile
 
 
@@ -61,3 +68,11 @@ def test_first_ring_repeats_only_an_unfinished_command(authority):
         check_declarations(authority, finished, first_ring=True, replace_ring=False)
     with pytest.raises(InvalidRequestError, match="exclude each other"):
         check_declarations(authority, None, first_ring=True, replace_ring=True)
+
+
+def test_discarded_ticket_is_synced(authority):
+    create_ticket(authority)
+    listings = []
+    with mock.patch("os.fsync", lambda descriptor: listings.append(os.listdir(descriptor))):  # noqa: PTH208
+        discard_ticket(authority)
+    assert listings == [[]]
