@@ -19,7 +19,7 @@ from topicring.protocol.commands import DecodedCommand, decode_command
 from topicring.protocol.method import Sender
 from topicring.raft.core.forks import build_lineage
 from topicring.raft.core.log import EntryLog
-from topicring.recovery.damage import find_unreadable_keys, repair_state
+from topicring.recovery.damage import repair_state
 from topicring.recovery.messages import (
     FETCH_CHUNK,
     FETCH_COPY_ROWS,
@@ -32,7 +32,7 @@ from topicring.recovery.messages import (
 from topicring.recovery.replay import LogReplay
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
-from topicring.replica.row_repair import encode_readable_rows
+from topicring.replica.row_repair import export_readable_rows, find_unreadable_keys
 from topicring.replica.state.history import RequestHistory
 from topicring.replica.state.range_state import RangeState
 from topicring.replica.state.snapshot import RangeCapture, StreamDecoder, count_record_files
@@ -201,8 +201,7 @@ class CopyReader:
 
     async def _handle_row_request(self, keys: bytes, _: Sender) -> list[bytes]:
         async def read_rows(state: RangeState) -> bytes:
-            rows = state.table.select_keys(keys)
-            return await self._context.runtime.run_in_worker(lambda: encode_readable_rows(rows))
+            return await self._context.runtime.run_in_worker(export_readable_rows(state, keys))
 
         batches = [await read_rows(replica.state)] if (replica := self.get_replica()) else []
         for report in await self.describe_quarantined_copies():

@@ -1,4 +1,4 @@
-"""Finds the damage in a copy, and removes it before a recovery uses that copy.
+"""Removes the damage from a copy before a recovery uses that copy.
 
 The new owner is the only member with rows, and no peer accepts a file that fails its checksum. So a
 damaged file would keep its group from ever getting a second member.
@@ -7,7 +7,6 @@ damaged file would keep its group from ever getting a second member.
 import contextlib
 import functools
 import logging
-from collections import deque
 from collections.abc import Iterable
 
 from topicring.model.batch import DescriptorBatch
@@ -17,24 +16,14 @@ from topicring.model.ring import PeerInfo
 from topicring.model.versions import PROTOCOL_VERSION_7
 from topicring.recovery.messages import FETCH_COPY_ROWS
 from topicring.replica.context import ReplicaContext
-from topicring.replica.row_repair import list_damaged_keys, replace_identical_rows
+from topicring.replica.row_repair import find_unreadable_keys, remove_damage, replace_identical_rows
 from topicring.replica.state.range_state import RangeState
 from topicring.runtime.tasks import gather_results
-from topicring.storage.errors import CorruptDataError
-from topicring.storage.file_store import read_verified_blocks
 
 logger = logging.getLogger(__name__)
 
 ROWS_PER_FETCH = 512  # About 10 MiB at most.
 FETCH_TIMEOUT = 30.0  # The source may have to load a quarantined copy.
-
-
-def find_unreadable_keys(state: RangeState) -> list[bytes]:
-    """Verify every file of the rows, and return the keys in damaged blocks, sorted. This blocks."""
-    for file in state.table.list_files():
-        with contextlib.suppress(CorruptDataError):  # The file records its damage.
-            deque(read_verified_blocks(file), 0)
-    return list_damaged_keys(state.table)
 
 
 async def repair_state(
@@ -61,5 +50,5 @@ async def repair_state(
     await gather_results(*(fetch_rows(p) for p in peers if p.version >= PROTOCOL_VERSION_7))
     for key in sorted(missing_keys):
         logger.error("deleting descriptor %s: no reachable copy of it is readable", key.hex())
-    state.table.delete(b"".join(sorted(missing_keys)), None)
-    await run_in_worker(lambda: state.table.rewrite_damaged_segments(context.disk.files))
+    lost_keys = b"".join(sorted(missing_keys))
+    await run_in_worker(lambda: remove_damage(state, lost_keys, context.disk.files))

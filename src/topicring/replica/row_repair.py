@@ -7,11 +7,12 @@ merge of the segment then reads no damaged block.
 
 import contextlib
 import functools
+from collections import deque
+from collections.abc import Callable
 
 import numpy as np
 
 from topicring.index.row_selection import RowSelection
-from topicring.index.table import DescriptorTable
 from topicring.model.batch import DescriptorBatch, compute_payload_digests
 from topicring.model.errors import TopicringError
 from topicring.model.keys import split_keys
@@ -22,7 +23,8 @@ from topicring.replica.context import ReplicaContext
 from topicring.replica.state.machine import RangeMachine
 from topicring.replica.state.range_state import RangeState
 from topicring.storage.errors import CorruptDataError
-from topicring.storage.files import FileRef
+from topicring.storage.file_store import read_verified_blocks
+from topicring.storage.files import FileRef, FileStore
 
 # The reply is a batch of those of the concatenated keys whose rows the member can read.
 FETCH_ROWS: Method[tuple[GroupId, bytes], bytes] = Method(
@@ -96,8 +98,23 @@ def encode_readable_rows(rows: RowSelection) -> bytes:
     return _read_intact_rows(rows).encode()
 
 
-def list_damaged_keys(table: DescriptorTable) -> list[bytes]:
-    """Return the sorted keys of the unreadable rows in files with known damage. This blocks."""
+def export_readable_rows(state: RangeState, keys: bytes) -> Callable[[], bytes]:
+    """Select the rows now. The result encodes the readable ones, blocks, and suits any thread."""
+    return functools.partial(encode_readable_rows, state.table.select_keys(keys))
+
+
+def remove_damage(state: RangeState, lost_keys: bytes, store: FileStore) -> None:
+    """Delete `lost_keys`, the last unreadable rows, and drop every damaged file. This blocks."""
+    state.table.delete(lost_keys, None)
+    state.table.rewrite_damaged_segments(store)
+
+
+def find_unreadable_keys(state: RangeState) -> list[bytes]:
+    """Verify every file of the rows, and return the keys in damaged blocks, sorted. This blocks."""
+    table = state.table
+    for file in table.list_files():
+        with contextlib.suppress(CorruptDataError):  # The file records its damage.
+            deque(read_verified_blocks(file), 0)
     keys: set[bytes] = set()
     for span in table.capture().spans:
         if table.find_damaged_file(span.segment):
