@@ -17,10 +17,10 @@ MAX_BUDGET_BYTES = 512 << 20
 # For what lives too briefly to be reserved: frames, and the copies during encoding.
 TRANSIENT_BYTES = 32 << 20
 REPLICATION_SHARE = 1 / 4
-# An owner may hold this multiple of what is left: 80% if it is alone, and 44% beside one other.
-OWNER_SHARE_FACTOR = 4
-# Below those 80%, so that the largest request also fits beside some small ones.
-MAX_REQUEST_SHARE = 3 / 4
+# An owner may hold this multiple of what is left: 89% if it is alone, and 47% beside one other.
+OWNER_SHARE_FACTOR = 8
+# Below those 89%, so that the largest request also fits beside some small ones.
+MAX_REQUEST_SHARE = 5 / 6
 # A request takes this much without a check. The limits on connections and calls bound the total.
 UNCOUNTED_BYTES = 16 << 10
 # A measurement takes about 0.2 ms, so it follows this many reserved bytes.
@@ -73,18 +73,24 @@ class Reservation:
         budget.resize_reservation(self, max(expected_bytes, self.byte_count - UNCOUNTED_BYTES))
         self._expected_bytes = expected_bytes
 
-    @contextlib.contextmanager
-    def open_transfer(self, abort: Callable[[], None]) -> Iterator[None]:
-        """Hold the bytes while a client sets the pace, and then release them.
+    def start_transfer(self, abort: Callable[[], None]) -> None:
+        """Mark the bytes as held at a client's pace, until `end_transfer`.
 
         A later request may `abort` it, or a few slow clients would lock out all others.
         """
         self._budget.transfers[self] = self._budget.get_time(), abort
+
+    def end_transfer(self) -> None:
+        del self._budget.transfers[self]
+        self.release()
+
+    @contextlib.contextmanager
+    def open_transfer(self, abort: Callable[[], None]) -> Iterator[None]:
+        self.start_transfer(abort)
         try:
             yield
         finally:
-            del self._budget.transfers[self]
-            self.release()
+            self.end_transfer()
 
     def release(self) -> None:
         self.byte_count = self._expected_bytes = 0
@@ -126,11 +132,13 @@ class MemoryBudget:
         min_bytes = self._measure_reclaimable_bytes()
         full_bytes = MAX_BUDGET_BYTES + TRANSIENT_BYTES + self.range_reserve_bytes
         expected_bytes = min(self._peak_free_bytes, full_bytes) - TRANSIENT_BYTES // 2
-        if min_bytes + self.request_bytes < expected_bytes:
+        # The requests' transient copies are no loss, because the budget has left room for them.
+        held_bytes = self.request_bytes + min(self.request_bytes, TRANSIENT_BYTES)
+        if min_bytes + held_bytes < expected_bytes:
             self.trim_heap()  # The allocator may still have what earlier requests freed.
             min_bytes = self._measure_reclaimable_bytes()
             self._free_bytes, self._peak_free_bytes = self._peak_free_bytes, 0
-        free_bytes = min(max(self._free_bytes, min_bytes), min_bytes + self.request_bytes)
+        free_bytes = min(max(self._free_bytes, min_bytes), min_bytes + held_bytes)
         self._free_bytes, self._peak_free_bytes = free_bytes, max(self._peak_free_bytes, free_bytes)
         self.is_short = free_bytes <= self.range_reserve_bytes + MIN_BUDGET_BYTES
         total_bytes = free_bytes - self.range_reserve_bytes - TRANSIENT_BYTES

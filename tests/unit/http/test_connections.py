@@ -23,6 +23,7 @@ from topicring.coordinator.search import QueryAnswer
 from topicring.model.api import MAX_BODY_BYTES
 from topicring.model.errors import OverloadedError
 from topicring.runtime import memory_budget
+from topicring.runtime.environment import SystemRuntime
 from topicring.server.http import connections
 from topicring.server.http.responses import Response
 
@@ -184,7 +185,7 @@ def test_full_budget_evicts_only_old_transfers(
     server, open_socket, monkeypatch, min_eviction_age, expected_status
 ):
     assert server.openapi  # The harness fetches it once, and it is a large body itself.
-    monkeypatch.setattr(memory_budget, "MAX_BUDGET_BYTES", 15_000_000)
+    monkeypatch.setattr(memory_budget, "MAX_BUDGET_BYTES", 10_500_000)
     monkeypatch.setattr(memory_budget, "MIN_EVICTION_AGE", min_eviction_age)
     budget = server.peer.runtime.memory_budget
     budget.measure_free_bytes()
@@ -340,7 +341,7 @@ async def open_stalled_response():
     def send_large_body(connection, request):
         connection.send_response(request, Response(bytes(LARGE_BODY_BYTES)))
 
-    manager = connections.ConnectionManager(send_large_body)
+    manager = connections.ConnectionManager(send_large_body, SystemRuntime().memory_budget)
     server_socket, client_socket = socket.socketpair()
     await asyncio.get_running_loop().connect_accepted_socket(manager, server_socket)
     reader, writer = await asyncio.open_connection(sock=client_socket)
@@ -370,7 +371,8 @@ async def open_buffered_response(request, body_bytes):
     """Yield a manager and a client's socket. The kernel buffers only a few KiB of the response."""
     response = Response(bytes(body_bytes))
     manager = connections.ConnectionManager(
-        lambda connection, request: connection.send_response(request, response)
+        lambda connection, request: connection.send_response(request, response),
+        SystemRuntime().memory_budget,
     )
     server_socket, client = socket.socketpair()
     server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)

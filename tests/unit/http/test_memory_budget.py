@@ -1,5 +1,9 @@
 """Bodies, pages and facets count against the memory budget, and are released with the response."""
 
+import contextlib
+import select
+import socket
+
 import pytest
 
 from tests.support.http_requests import register_rows
@@ -52,3 +56,18 @@ def test_large_batch_arrives_whole_in_parts(server):
     answers = server.send_request(*REQUESTS["batch"]).body["answers"]
     expected = server.send_request("POST", "/v1/query", QUERY).body
     assert answers == [expected] * 4
+
+
+def test_unfinished_heads_keep_to_the_budget(server):
+    budget = server.peer.runtime.memory_budget
+    head = b"GET /v1/status HTTP/1.1\r\n" + b"Padding: %b\r\n" % (b"p" * 8000) * 60
+    host, port = server.url.removeprefix("http://").split(":")
+    with fix_budget(2 << 20), contextlib.ExitStack() as stack:
+        budget.measure_free_bytes()
+        clients = [stack.enter_context(socket.create_connection((host, port))) for _ in range(8)]
+        for client in clients:
+            with contextlib.suppress(ConnectionError):
+                client.sendall(head)
+        wait_until(lambda: len(select.select(clients, [], [], 0)[0]) >= 5, timeout=30)
+        assert server.send_request("POST", "/v1/query", {"vector": [0, 0, 0]}).status == 200
+    wait_until(lambda: not (budget.request_bytes or budget.transfers))

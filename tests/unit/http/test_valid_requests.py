@@ -16,6 +16,7 @@ import uvloop
 
 from tests.support.client.fixtures import write_self_signed_certificate
 from tests.support.fake_peer import FakePeer, serve_peer
+from topicring.runtime.environment import SystemRuntime
 from topicring.server.http import connections
 from topicring.server.http.responses import Response
 from topicring.server.http.tls import TlsTransport
@@ -116,7 +117,8 @@ def test_closing_tls_connection_waits_for_a_late_reader(tls_contexts):
 
     async def read_late():
         manager = connections.ConnectionManager(
-            lambda connection, request: connection.send_response(request, Response(body))
+            lambda connection, request: connection.send_response(request, Response(body)),
+            SystemRuntime().memory_budget,
         )
         accepted, plain = socket.socketpair()
         accepted.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
@@ -174,7 +176,7 @@ def test_late_close_notify_does_not_truncate_the_response(
         return received
 
     async def serve_client():
-        manager = connections.ConnectionManager(send_response)
+        manager = connections.ConnectionManager(send_response, SystemRuntime().memory_budget)
         _, received = await asyncio.gather(
             TlsTransport(server_context, manager).run_handshake(listening.accept()[0], 60),
             asyncio.to_thread(fetch_response),
@@ -199,7 +201,7 @@ def test_late_line_break_does_not_truncate_the_last_response():
             connection.send_response(request, Response(body))
             loop.call_later(0.05, response_sent.set)
 
-        manager = connections.ConnectionManager(send_response)
+        manager = connections.ConnectionManager(send_response, SystemRuntime().memory_budget)
         await loop.connect_accepted_socket(manager, listening.accept()[0])
         client.sendall(b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n")
         await response_sent.wait()
@@ -227,7 +229,7 @@ def test_eof_during_flush_disconnects_only_a_stalled_reader(is_reading):
             connection.send_response(request, Response(body))
             response_sent.set()
 
-        manager = connections.ConnectionManager(send_response)
+        manager = connections.ConnectionManager(send_response, SystemRuntime().memory_budget)
         _, connection = await loop.connect_accepted_socket(manager, accepted)
         client.sendall(b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n")
         await response_sent.wait()

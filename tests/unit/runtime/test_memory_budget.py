@@ -122,7 +122,7 @@ def test_client_that_has_its_share_leaves_room_for_another():
     with contextlib.suppress(OverloadedError):
         while True:
             process.reserve_bytes(MEBIBYTE, "first")
-    process.reserve_bytes(process.budget.request_limit // 8, "second")
+    process.reserve_bytes(process.budget.request_limit // 12, "second")
 
 
 def test_log_counts_as_free_and_gives_way_to_captured_writes():

@@ -47,7 +47,10 @@ async def receive_body(
                 memory.add_bytes(len(chunk))
                 body += chunk
                 if byte_count > _MAX_HEAP_BODY_BYTES:
-                    mapping = mapping or mmap.mmap(-1, max_bytes, mmap.MAP_PRIVATE)
+                    # Resource limits count the unused pages of a mapping too.
+                    mapping = mapping or mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE)
+                    if byte_count > len(mapping):
+                        mapping.resize(byte_count + _MAX_HEAP_BODY_BYTES)
                     mapping.write(body)
                     body.clear()
         except (OSError, MemoryError) as error:

@@ -17,6 +17,12 @@ import msgspec
 from topicring.model.api import MAX_BODY_BYTES
 from topicring.model.connection_id import format_id_headers
 from topicring.model.errors import InvalidRequestError
+from topicring.runtime.memory_budget import (
+    BUDGET_ERRORS,
+    UNCOUNTED_BYTES,
+    MemoryBudget,
+    Reservation,
+)
 from topicring.runtime.tasks import Signal
 from topicring.server.http.parsing import HEAD_END, Request, RequestParser, build_head_template
 from topicring.server.http.responses import Response, build_error_response, format_head
@@ -102,6 +108,7 @@ class Connection(asyncio.Protocol):
         self.queued_task: asyncio.Task[None] | None = None
         self._stall_timer: asyncio.TimerHandle | None = None  # Set while writing is paused.
         self._progress = Signal()
+        self._input_memory: Reservation | None = None  # For large heads, and unparsed input.
 
     def remember_head(self, request: Request, start_request: Callable[[bytes], None]) -> None:
         """Pass the body of the next request to `start_request`, if it repeats this head.
@@ -198,6 +205,7 @@ class Connection(asyncio.Protocol):
         self._known_head = None  # Breaks the reference cycle.
         self._idle_timer.cancel()
         self._parser.close()
+        self._release_input()
         self._manager.remove_connection(self)
         if self.queued_task is not None:
             self.queued_task.cancel()
@@ -222,6 +230,7 @@ class Connection(asyncio.Protocol):
         self._may_skip_parser, self._last_bytes = False, data[-5:]
         self._unparsed += data
         self._advance_requests()
+        self._reserve_input()
         self._sole_input = b""
         self._may_skip_parser = self._stall_timer is None and self._is_input_parsed()
 
@@ -284,6 +293,27 @@ class Connection(asyncio.Protocol):
         if started is not None:
             self._manager.start_request(self, started)
 
+    def _reserve_input(self) -> None:
+        """Disconnect if the input does not fit the budget."""
+        byte_count = len(self._unparsed) + self._parser.count_head_bytes()
+        if self._request is not None:
+            byte_count += self._request.count_head_bytes()
+        if byte_count <= UNCOUNTED_BYTES or self.transport.is_closing():
+            self._release_input()
+            return
+        if (memory := self._input_memory) is None:
+            memory = self._input_memory = Reservation(self._manager.budget, "input")
+            memory.start_transfer(self.abort)
+        try:
+            memory.add_bytes(byte_count - memory.byte_count)
+        except BUDGET_ERRORS:
+            self.abort()
+
+    def _release_input(self) -> None:
+        if (memory := self._input_memory) is not None:
+            self._input_memory = None
+            memory.end_transfer()
+
     def _set_reading_paused(self, is_paused: bool) -> None:
         self._is_reading_paused = is_paused
         if is_paused:
@@ -322,6 +352,8 @@ class Connection(asyncio.Protocol):
 
     def _finish_request(self, request: Request) -> None:
         self._request, self._idle_since = None, self._loop.time()
+        if self._input_memory is not None:
+            self._reserve_input()
         if not request.is_complete:
             self._parser.receiver = None
         if request.is_keep_alive:
@@ -406,7 +438,10 @@ class Connection(asyncio.Protocol):
 class ConnectionManager:
     """The protocol factory. Past its limit it closes the least recently used idle connection."""
 
-    def __init__(self, handle_request: Callable[[Connection, Request], None]) -> None:
+    def __init__(
+        self, handle_request: Callable[[Connection, Request], None], budget: MemoryBudget
+    ) -> None:
+        self.budget = budget
         self.loop = asyncio.get_running_loop()
         self.connections: OrderedDict[Connection, None] = OrderedDict()  # By last use.
         self.stall_clock = StallClock(self.loop)

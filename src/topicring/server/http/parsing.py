@@ -1,6 +1,7 @@
 """Turns one connection's bytes into requests. llhttp, through httptools, does the framing."""
 
 import functools
+import itertools
 import re
 from collections import deque
 from urllib.parse import parse_qsl, unquote, urlsplit
@@ -33,6 +34,9 @@ class Request(msgspec.Struct, gc=False):
 
     def get_header(self, lowercase_name: bytes) -> str:
         return self.headers.get(lowercase_name, b"").decode(errors="replace").strip()
+
+    def count_head_bytes(self) -> int:
+        return sum(map(len, itertools.chain(self.headers, self.headers.values())))
 
     def expects_continue(self) -> bool:
         return self.version == "1.1" and self.get_header(b"expect").lower() == "100-continue"
@@ -72,6 +76,10 @@ class RequestParser:
         if self._head_bytes > MAX_HEAD_BYTES:
             self.failure = f"the headers exceed {MAX_HEAD_BYTES} bytes"
 
+    def count_head_bytes(self) -> int:
+        """Return about the memory of the heads whose requests have not started."""
+        return sum(map(Request.count_head_bytes, self.requests), self._head_bytes)
+
     def close(self) -> None:
         del self._parser  # Breaks the reference cycle.
 
@@ -109,7 +117,7 @@ class RequestParser:
             bytearray(),
         )
         self.requests.append(request)
-        self._is_in_body, self._head_bytes = True, 0
+        self._headers, self._is_in_body, self._head_bytes = {}, True, 0
 
     def on_body(self, part: bytes) -> None:
         self._head_bytes = 0

@@ -54,9 +54,9 @@ from topicring.trust.tokens import TokenVerifier
 logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT = 2.0
-# The memory that a body takes while its request runs, as a multiple of its size. A write holds its
-# rows, their sorted copy and their messages. A read holds each number as a Python object.
-_BODY_EXPANSIONS = {"write": 4, "read": 8}
+# The memory that a body takes while its request runs, as a multiple of its size. A write holds
+# the body, its rows and their sorted copy. A read holds each number as a Python object.
+_BODY_EXPANSIONS = {"write": 3, "read": 8}
 _EMPTY_BODIES = (b"", b"{}", b"null")  # Some libraries send one with every request.
 
 
@@ -117,7 +117,7 @@ class HttpServer:
 
     async def start(self) -> None:
         """Listen. Afterwards `port` is the bound port, also if the listen address had port 0."""
-        self._connections = ConnectionManager(self._handle_request)
+        self._connections = ConnectionManager(self._handle_request, self._budget)
         listener = Listener(self._connections, self._ssl_context)
         if self._worker:
             listener.accept_passed_connections(self._worker.http_listener)
