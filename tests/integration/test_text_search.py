@@ -136,6 +136,17 @@ def test_page_searches_in_words(cluster, client, run_command, tmp_path):
         assert errors == []
 
 
+@pytest.mark.parametrize("command", ["sync", "import"])
+def test_texts_that_the_model_does_not_distinguish_are_one_descriptor(
+    client, run_command, tmp_path, command
+):
+    rows = [("ice", "Survey", text) for text in ("Sea ice", "sea ice", "SEA ICE")]
+    run_command(command, write_catalog(tmp_path / "catalog.csv", rows), *TEXT_OPTIONS)
+    (descriptor,) = client.list_descriptors()
+    run_command(command, write_catalog(tmp_path / "catalog.csv", rows[::-1]), *TEXT_OPTIONS)
+    assert list(client.list_descriptors()) == [descriptor]
+
+
 def test_demo_verifies_a_search_in_words():
     require_hub()
     result = CliRunner().invoke(main, ["demo", "--text"])

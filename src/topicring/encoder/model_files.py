@@ -5,11 +5,14 @@ import hashlib
 import os
 from collections.abc import Collection, Iterator
 from pathlib import Path
+from typing import Any
 
 import huggingface_hub
+import msgspec
 from huggingface_hub.utils import disable_progress_bars  # type: ignore[attr-defined]
 
 from topicring.encoder.errors import DIRECTORY_VARIABLE, EncoderError
+from topicring.encoder.prompts import MODEL_CARD, PROMPT_CONFIG, check_needs_no_prompt
 from topicring.model.encoder import EncoderSpec
 from topicring.runtime.files import is_directory, is_regular_file
 
@@ -25,7 +28,7 @@ SAFETENSORS_MODEL = "model.safetensors"
 _REQUIRED = (CONFIG, TOKENIZER)
 _OPTIONAL = (TOKENIZER_CONFIG, MODULES, POOLING_CONFIG, SENTENCE_CONFIG)
 _WEIGHTS = (*ONNX_MODELS, SAFETENSORS_MODEL)  # In order of preference.
-_ALL_NAMES = (*_REQUIRED, *_OPTIONAL, *_WEIGHTS)
+_ALL_NAMES = (*_REQUIRED, *_OPTIONAL, *_WEIGHTS, PROMPT_CONFIG, MODEL_CARD)
 
 ModelFiles = dict[str, bytes]  # By the path within the model.
 
@@ -40,7 +43,27 @@ def pin_model(model: str) -> tuple[EncoderSpec, ModelFiles]:
         with _report_download_failure(f"encoder {model!r} is no directory, and"):
             listing = huggingface_hub.model_info(model)
         revision, names = listing.sha, [file.rfilename for file in listing.siblings or ()]
-    files = {name: _read_file(model, revision, name) for name in _select_names(model, names)}
+    pinned_names = _select_names(model, names)
+
+    def read_optional_file(name: str) -> bytes:
+        return _read_file(model, revision, name) if name in names else b"{}"
+
+    def read_config(name: str) -> dict[str, Any]:
+        try:
+            return msgspec.json.decode(read_optional_file(name), type=dict[str, Any])
+        except msgspec.DecodeError as error:
+            raise EncoderError(f"{name} of the encoder {model} is invalid: {error}") from None
+
+    check_needs_no_prompt(model, read_config(PROMPT_CONFIG), read_optional_file(MODEL_CARD))
+    if b'.Pooling"' in read_optional_file(MODULES) and POOLING_CONFIG not in names:
+        raise EncoderError(f"encoder {model} lacks {POOLING_CONFIG}, which its {MODULES} needs")
+    # A model reads up to the lowest limit in its pinned files, on every release. But
+    # sentence-transformers ignores the tokenizer's limit, which is all that is read of that file.
+    limit = read_config(SENTENCE_CONFIG).get("max_seq_length")
+    tokenizer_limit = read_config(TOKENIZER_CONFIG).get("model_max_length")
+    if isinstance(limit, int) and isinstance(tokenizer_limit, int) and tokenizer_limit < limit:
+        pinned_names.remove(TOKENIZER_CONFIG)
+    files = {name: _read_file(model, revision, name) for name in pinned_names}
     digests = {name: hashlib.sha256(content).hexdigest() for name, content in files.items()}
     return EncoderSpec(model, digests, revision), files
 

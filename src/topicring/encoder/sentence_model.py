@@ -30,6 +30,8 @@ class SentenceModel:
     """Thread-safe. An inference uses only the calling thread."""
 
     def __init__(self, files: ModelFiles) -> None:
+        """Removes the weights from `files`, so that they are in memory at most twice."""
+
         def read_config(name: str) -> Any:
             return msgspec.json.decode(files.get(name, b"{}"))
 
@@ -119,4 +121,4 @@ def _read_graph(files: ModelFiles) -> tuple[bytes, Tensors]:
     for name in model_files.ONNX_MODELS:
         if name in files:
             return files[name], {}
-    return build_bert_graph(files[model_files.CONFIG], files[model_files.SAFETENSORS_MODEL])
+    return build_bert_graph(files[model_files.CONFIG], files.pop(model_files.SAFETENSORS_MODEL))

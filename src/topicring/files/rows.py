@@ -68,6 +68,10 @@ def convert_published_row(item: api.Descriptor) -> Row:
     return Row(0, item.id, item.publisher, item.source, vector, metadata, identity, "", digest)
 
 
+def _remove_text_digest(row: Row) -> bytes:
+    return row.metadata.replace(row.text_digest.encode(), b"") if row.text_digest else row.metadata
+
+
 def compute_identities(rows: Sequence[Row], publishers: list[str]) -> list[bytes]:
     sources = [row.source.encode() for row in rows]
     return compute_digests(publishers, sources, b"".join([row.vector for row in rows]))
@@ -163,19 +167,32 @@ class RowTable:
         return self._file.read_rows(self.entries["location"][indices])
 
     def find_distinct_rows(self) -> Indices:
-        """Return the last row of each descriptor. Refuse two that differ in their metadata."""
+        """Return the last row of each descriptor. Refuse two that differ in their metadata.
+
+        Texts that the model does not distinguish differ only in their digests. Of their rows, the
+        one with the smallest is returned, so the order of the file does not matter.
+        """
         order = self.entries["identity"].argsort(kind="stable")
         identities, digests = self.entries["identity"][order], self.entries["digest"][order]
         is_repeated = identities[:-1] == identities[1:]
+        equivalent_identities = set()
         for position in np.flatnonzero(is_repeated & (digests[:-1] != digests[1:])):
             first, second = map(self.read_row, order[position : position + 2])
-            if not is_same_json(first.metadata, second.metadata):
+            if not is_same_json(*map(_remove_text_digest, (first, second))):
                 raise InvalidFileError(
                     f"rows {first.number} and {second.number} have the same source and vector "
                     "but different metadata; remove one"
                 )
+            if first.text_digest != second.text_digest:
+                equivalent_identities.add(identities[position])
         is_last = np.ones(len(self), np.bool_)
         is_last[order[:-1][is_repeated]] = False
+        for identity in equivalent_identities:
+            indices = order[
+                identities.searchsorted(identity) : identities.searchsorted(identity, "right")
+            ]
+            is_last[indices] = False
+            is_last[min(indices, key=lambda index: self.read_row(index).text_digest)] = True
         return np.flatnonzero(is_last)
 
     def find_identical_rows(self, other: "RowTable", other_indices: Indices) -> Indices:

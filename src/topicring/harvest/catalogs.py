@@ -23,7 +23,7 @@ from topicring.model.errors import InvalidRequestError
 CKAN_PAGE_SIZE = 1_000  # CKAN's default limit. A site with a lower one returns fewer.
 
 _MAX_SEARCH_COUNT = 32  # For one page. Each step back doubles.
-_API_PATTERN = re.compile(r"(/api(/3)?(/action(/package_search)?)?)?/*\Z")
+_API_PATTERN = re.compile(r"(/api(/3)?(/action(/package_search)?)?)?\Z")
 _DOCUMENT_PATTERN = re.compile(r"\.(json|jsonld|rdf|xml|ttl|n3|nt|gz)\Z", re.IGNORECASE)
 _PROBE_DEFECT = "the URL may be a CKAN site whose API is down; if it is none, append ? to it"
 
@@ -115,7 +115,9 @@ class _CkanCatalog:
         parts = urlsplit(url)
         self._downloader = downloader
         self._builder = builder
-        self._site_url = f"{parts.scheme}://{parts.netloc}{_API_PATTERN.sub('', parts.path)}"
+        self._site_url = (
+            f"{parts.scheme}://{parts.netloc}{_API_PATTERN.sub('', parts.path.rstrip('/'))}"
+        )
         self._search_url = f"{self._site_url}/api/3/action/package_search"
         if _is_search_url(url):
             self._search_url = parts._replace(query="", fragment="").geturl()

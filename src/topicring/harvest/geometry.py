@@ -14,7 +14,7 @@ _GML_CORNER_PATTERN = re.compile(r"<(?:\w+:)?(?:lower|upper)Corner>([^<]*)")
 _GML_SYSTEM_PATTERN = re.compile(r"""srsName=["']([^"']*)""")
 # Coordinates, JSON, XML or WKT, unlike the name or the IRI of a place.
 _GEOMETRY_PATTERN = re.compile(
-    r"\s*([{<]|[-+.\d]+[\s,]+[-+.\d]|(SRID=\d+;)?[A-Z ]{5,}\([\s(]*[-+.\d])"
+    r"\s*+([{<]|[-+.\d]+[\s,]+[-+.\d]|(SRID=\d+;)?[A-Z ]{5,}\([\s(]*[-+.\d])"
 )
 
 

@@ -64,17 +64,18 @@ class JsonLdRepair:
     def _repair_object(self, fields: dict[str, Any], contexts: list[Any]) -> list[str]:
         errors, remaining = [], dict(fields)
         fields.clear()
-        # A key can be invalid only beside another, so each is added to those that were accepted.
-        for key in sorted(
-            remaining, key=lambda key: (key != "@context", _has_node(remaining[key]))
-        ):
-            fields[key] = value = remaining[key]
-            if self._accepts_value(contexts, fields):
-                continue
-            if key != "@context":
-                errors += self._repair_value(value, [*contexts, fields.get("@context", [])])
-            if not self._accepts_value(contexts, fields):
-                errors.append(self._describe_removal(repr(key), fields.pop(key)))
+        head: dict[str, Any] = {}  # The accepted keys that can make another invalid.
+        for key in sorted(remaining, key=lambda key: (key != "@context", key not in _NODE_KEYS)):
+            value = remaining[key]
+            if not self._accepts_value(contexts, head | {key: value}):
+                if key != "@context":
+                    errors += self._repair_value(value, [*contexts, head.get("@context", [])])
+                if not self._accepts_value(contexts, head | {key: value}):
+                    errors.append(self._describe_removal(repr(key), value))
+                    continue
+            fields[key] = value
+            if key == "@context" or key in _NODE_KEYS:
+                head[key] = value
         if not errors or _NODE_KEYS.isdisjoint(remaining):
             return errors  # It may be a language map, which can have no property.
         fields[ERROR_PROPERTY] = errors

@@ -1,6 +1,8 @@
+import hashlib
 import json
 import sys
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -13,8 +15,10 @@ from tests.support.encoder_models import (
 )
 from topicring.cli.demo_text_data import list_text_rows
 from topicring.encoder import encoder as encoders
+from topicring.encoder import sentence_model
 from topicring.encoder.encoder import create_encoder, load_encoder
 from topicring.encoder.errors import EncoderError
+from topicring.encoder.model_files import pin_model
 from topicring.model.encoder import format_topic_space
 
 TEXTS = [row.description for row in list_text_rows()[::30]] + ["海氷 🧊", "a", "\0\u200b"]
@@ -52,6 +56,52 @@ def test_text_is_cut_after_the_models_256_tokens(encoder):
 
     assert np.array_equal(*embed_after(254))
     assert not np.array_equal(*embed_after(253))
+
+
+def test_raised_token_limit_applies_to_a_new_exchange_but_not_to_an_existing_one(tmp_path):
+    replace_file(link_model(tmp_path) / "sentence_bert_config.json", '{"max_seq_length": 384}')
+    replace_file(tmp_path / "tokenizer_config.json", config := '{"model_max_length": 256}')
+    texts = ["ice " * 300 + end for end in ("fish", "star")]
+    spec = create_encoder(tmp_path).spec
+    assert not np.array_equal(*load_encoder(spec).embed_texts(texts))
+    files = spec.files | {"tokenizer_config.json": hashlib.sha256(config.encode()).hexdigest()}
+    earlier_spec = msgspec.structs.replace(spec, files=files)  # As release 0.6.0 pins it.
+    assert np.array_equal(*load_encoder(earlier_spec).embed_texts(texts))
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("config_sentence_transformers.json", '{"prompts": {"query": "Search for: "}}'),
+        ("README.md", 'Start each text with "query: " or "passage: ".'),
+        ("README.md", "Use `search_query: ice` and `search_document: Sea ice`."),
+    ],
+)
+def test_model_that_needs_a_prompt_is_refused_only_for_a_new_exchange(tmp_path, name, content):
+    prompt_config = link_model(tmp_path) / "config_sentence_transformers.json"
+    prompt_config.write_text('{"prompts": {"query": "", "document": ""}}')
+    spec = create_encoder(tmp_path).spec
+    (tmp_path / name).write_text(content)
+    with pytest.raises(EncoderError, match=f"needs a prompt.*{name}"):
+        create_encoder(tmp_path)
+    assert load_encoder(spec).dimensions == 384
+
+
+def test_model_that_has_lost_its_pooling_is_refused(tmp_path):
+    (link_model(tmp_path) / "1_Pooling/config.json").unlink()
+    with pytest.raises(EncoderError, match="lacks 1_Pooling"):
+        create_encoder(tmp_path)
+
+
+def test_file_of_weights_is_freed_before_the_session_copies_them(monkeypatch):
+    def create_session(*arguments):
+        assert "model.safetensors" not in files
+        return session_type(*arguments)
+
+    _, files = pin_model(str(get_model_directory()))
+    session_type = sentence_model.onnxruntime.InferenceSession
+    monkeypatch.setattr(sentence_model.onnxruntime, "InferenceSession", create_session)
+    assert sentence_model.SentenceModel(files).width == 384
 
 
 def test_name_of_a_special_token_is_text(encoder):

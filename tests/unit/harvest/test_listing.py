@@ -6,6 +6,7 @@ import sqlite3
 import pytest
 
 from tests.support.catalog_server import SEARCH_PATH, TURTLE_PREFIXES, CatalogServer, build_package
+from tests.support.open_bugs import mark_open_bug
 from tests.unit.harvest.mirror import Mirror, encode_document
 from topicring.files.formats import InvalidFileError
 from topicring.harvest import download
@@ -145,6 +146,24 @@ def test_shifted_dataset_is_published_or_reported(server, path):
     server.on_page, mirror = change_catalog, Mirror()
     listing = mirror.harvest_url(server.url + path)
     assert listing.defect or f"{server.url}/dataset/00000004" in mirror.metadata
+
+
+@mark_open_bug("10.36: opaque pages of a catalog that always changes prove no absence")
+def test_linked_catalog_that_changes_during_every_listing_withdraws_a_source(server, mirror):
+    server.on_page = lambda start: server.packages.append(build_package(len(server.packages)))
+    mirror.harvest_url(f"{server.url}/catalog.ttl")
+    assert "old" not in mirror.metadata, "open bug"
+
+
+@mark_open_bug("10.36: a catalog without a total that ends early looks complete")
+def test_linked_catalog_that_always_loses_its_last_page_withdraws_nothing(server):
+    first_page = 200, {"Link": "<1.ttl>; rel=next"}, TURTLE.encode()
+    server.responses["/0.ttl"], mirror = [first_page], Mirror()
+    server.responses["/1.ttl"] = [(200, {}, TURTLE.replace("<a>", "<b>").encode())]
+    mirror.harvest_url(f"{server.url}/0.ttl")
+    server.responses["/0.ttl"] = [(200, {}, TURTLE.encode())]
+    mirror.harvest_url(f"{server.url}/0.ttl")
+    assert len(mirror.metadata) == 2, "open bug"
 
 
 def test_ckan_site_that_ignores_the_order_is_listed_whole(server, mirror):
