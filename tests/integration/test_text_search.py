@@ -304,3 +304,23 @@ def test_init_refuses_options_that_the_encoder_cannot_honour(tmp_path, options, 
     assert result.exit_code == 1
     assert message in result.output
     assert not (tmp_path / "exchange").exists()
+
+
+@pytest.mark.parametrize("uses_sync", [False, True])
+def test_vector_with_copied_metadata_is_not_taken_for_that_of_the_text(
+    client, run_command, tmp_path, uses_sync
+):
+    rows = ROWS[:8]
+    catalog = write_catalog(tmp_path / "catalog.csv", rows)
+    run_command("sync", catalog, *TEXT_OPTIONS)
+    expected = {item.source: item.vector for item in client.list_descriptors()}
+    for item in list(client.list_descriptors()):
+        client.register([-value for value in item.vector], item.source, item.metadata)
+    if uses_sync:
+        run_command("sync", catalog, *TEXT_OPTIONS)
+    else:
+        for row in rows:
+            client.register(text=f"{row.title}\n{row.description}", source=row.source)
+    items = list(client.list_descriptors())
+    assert len(items) == len(rows)
+    assert all(np.allclose(item.vector, expected[item.source], atol=1e-4) for item in items)

@@ -51,16 +51,17 @@ def register_text(
 def _find_stored_vector(
     session: Session, publisher: str, source: str, digest: str, timeout: float | None
 ) -> Procedure[list[float] | None]:
-    cursor = None
+    """Of two vectors with one digest, one has copied metadata, and neither is returned."""
+    cursor, vectors = None, []
     while True:
         page = yield from procedures.get_page(
             session, cursor, api.DEFAULT_PAGE_SIZE, publisher, source, timeout
         )
         for descriptor in page.decode_descriptors():
             if descriptor.metadata.get(TEXT_DIGEST_FIELD) == digest:
-                return descriptor.vector
+                vectors.append(descriptor.vector)
         if (cursor := page.next_cursor) is None:
-            return None
+            return vectors[0] if len(vectors) == 1 else None
 
 
 def _embed_text(spec: EncoderSpec, text: str) -> list[float]:

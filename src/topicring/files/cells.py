@@ -11,7 +11,7 @@ from topicring.files.columns import Layout, normalize_name
 from topicring.files.decoders import NULL_CELLS
 from topicring.files.formats import CellError
 from topicring.files.metadata import is_same_value, truncate_fields
-from topicring.files.numbers import NumberParser, split_list
+from topicring.files.numbers import NumberParser, parse_json_list, split_list
 from topicring.files.spreadsheet import (
     describe_placeholder,
     is_error_value,
@@ -142,7 +142,7 @@ class CellParser:
 
     def _parse_list(self, cell: object, row_number: int, column: str) -> list[float]:
         if isinstance(cell, str):
-            if vector := self._numbers.parse_json_vector(cell):
+            if vector := parse_json_list(cell):
                 return vector
             cell = split_list(cell)
         if not isinstance(cell, list):

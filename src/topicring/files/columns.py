@@ -29,6 +29,10 @@ class Layout:
     ignored_names: Sequence[str]
     missing_columns: Sequence[str]
 
+    def uses_column(self, index: int) -> bool:
+        fields = *self.text_fields.values(), *self.metadata_fields.values()
+        return index in (self.source, self.metadata, *self.vector, *fields)
+
 
 # A row's number, its layout and its cells; or its number and why it has no usable cells.
 Record = tuple[int, Layout, Sequence[Any]] | tuple[int, None, str]

@@ -29,6 +29,7 @@ _REFERENCE_ROW_COUNT = 32  # Enough for `is_truncated_number` with two dimension
 _QUOTING_REMEDY = (
     "remove any stray quotation marks, or pass --dialect text if they are ordinary text"
 )
+_QUOTED_TEXT_HINT = ", or --dialect csv if the lines are one text"
 
 
 _SplitRow = tuple[list[str], str, int]  # The cells, the text and the number of lines of a row.
@@ -62,12 +63,13 @@ class DelimitedReader(TextRecordReader):
             return iter(())
         header, layout = self._find_header(first_lines)
         self._skip_title_rows(header, layout)
-        if header.delimiter == ";":
-            self.conventional_decimal_separator = ","
         self._header, self._layout = header, layout
+        self.ignores_last_column = not layout.uses_column(len(layout.names) - 1)
         self._header_line = first_lines[header.line_count - 1]
         decoder = self._select_decoder(is_marked_export(self._header_line))
         self._decoder = decoder or CSV_DECODER
+        # A spreadsheet separates cells by commas only in a locale with decimal points.
+        self.has_decimal_points = header.delimiter == "," or is_marked_export(self._header_line)
         self.text_cells = self._cell_decoder = TextCellDecoder(
             decoder, self._header_line, header.delimiter, layout, self._options
         )
@@ -131,13 +133,13 @@ class DelimitedReader(TextRecordReader):
     def _skip_title_rows(self, header: _Header, layout: Layout) -> None:
         for row_number, cells in enumerate(header.preceding_rows, 1):
             self.title_row_count += not _is_empty(cells)
-            if self._has_vector(cells, layout):
+            if self._is_data_row(cells, header, layout):
                 raise InvalidFileError(
-                    f"row {row_number} has a vector but precedes the header in row "
+                    f"row {row_number} has data but precedes the header in row "
                     f"{header.row_number}; move the header above the data"
                 )
         for row_number, cells in enumerate([*header.preceding_rows, header.names], 1):
-            if self._count_quoted_vectors(cells, header.delimiter, layout):
+            if self._count_quoted_rows(cells, header, layout):
                 raise InvalidFileError(
                     f"row {row_number}: a quoted cell encloses rows of data; {_QUOTING_REMEDY}"
                 )
@@ -160,11 +162,17 @@ class DelimitedReader(TextRecordReader):
                     continue
                 decoder.set_row(row_number, cells, row_text)
                 if span > 1 and (
-                    decoder.may_join_rows()
-                    or self._count_quoted_vectors(cells, header.delimiter, layout) > 1
+                    decoder.may_join_rows() or self._count_quoted_rows(cells, header, layout) > 1
                 ):
                     reason = _describe_merge(self.line_number, span)
-                    yield row_number, None, f"{reason}; {_QUOTING_REMEDY}"
+                    hint = _QUOTED_TEXT_HINT if layout.text_fields else ""
+                    yield row_number, None, f"{reason}; {_QUOTING_REMEDY}{hint}"
+                elif layout.text_fields and _repeats_header(cells, layout):
+                    yield (
+                        row_number,
+                        None,
+                        "the header is repeated; remove it, and give all rows one order of columns",
+                    )
                 elif len(cells) != column_count:
                     reason = _describe_cell_count(cells, header.names)
                     yield row_number, None, reason + _format_dialect_hint(row_text)
@@ -185,26 +193,30 @@ class DelimitedReader(TextRecordReader):
             reason = f"the last number, {number!r}, has fewer digits than the others"
             yield self.row_number, None, f"{reason}; if it is complete, add a line break after it"
 
-    def _has_vector(self, cells: list[str], layout: Layout) -> bool:
-        if layout.text_fields:  # Without vectors, only an address tells a row from prose.
-            is_complete = len(cells) == len(layout.names)
-            return is_complete and bool(_ADDRESS_PATTERN.fullmatch(cells[layout.source].strip()))
+    def _is_data_row(self, cells: list[str], header: _Header, layout: Layout) -> bool:
+        if layout.text_fields:
+            return len(cells) == len(layout.names) and _has_source_and_text(cells, header, layout)
         values = _get_coordinates(cells, layout)
         is_numeric = all(map(_NUMERIC_PATTERN.fullmatch, values))
         return is_numeric and len(values) == self._exchange.dimensions
 
-    def _count_quoted_vectors(self, cells: list[str], delimiter: str, layout: Layout) -> int:
-        """Count the lines of `cells` that would be rows with a vector, without their quoting.
+    def _count_quoted_rows(self, cells: list[str], header: _Header, layout: Layout) -> int:
+        """Count the lines of `cells` that would be rows of data, without their quoting.
 
         Two stray quotation marks make one valid row of all the lines between them. The lines of a
-        real multi-line cell hold at most one vector: that of their own row.
+        real multi-line cell hold at most one vector: that of their own row. Without vectors, they
+        may resemble rows by chance, so with `--dialect` only those with an address count.
         """
+        delimiter = header.delimiter
         lines: list[list[str]] = [[]]
         for cell in cells:
             first, *others = _LINE_BREAK_PATTERN.split(cell)
             lines[-1] += first.split(delimiter) if others else [cell]
             lines += [other.split(delimiter) for other in others]
-        return sum(self._has_vector(line, layout) for line in lines)
+        rows = [line for line in lines if self._is_data_row(line, header, layout)]
+        if layout.text_fields and self._options.dialect:
+            return sum(_has_address(row, layout) for row in rows)
+        return len(rows)
 
 
 def _split_rows(lines: Iterable[str], header: _Header, decoder: Decoder) -> Iterator[_SplitRow]:
@@ -219,6 +231,28 @@ def _split_rows(lines: Iterable[str], header: _Header, decoder: Decoder) -> Iter
     except csv.Error as error:
         row_text = "".join(itertools.islice(raw_lines, rows.line_num - line_count))
         raise _SplitError(error, row_text) from None
+
+
+def _has_address(cells: list[str], layout: Layout) -> bool:
+    return bool(_ADDRESS_PATTERN.fullmatch(cells[layout.source].strip()))
+
+
+def _has_source_and_text(cells: list[str], header: _Header, layout: Layout) -> bool:
+    """A title row has only one of them. In prose, a space follows each comma or semicolon."""
+    if _has_address(cells, layout):
+        return True
+    if not has_spaced_delimiter(header.names) and any(cell[:1] == " " for cell in cells[1:]):
+        return False
+    texts = (cells[index] for index in layout.text_fields.values() if index != layout.source)
+    has_both = bool(cells[layout.source].strip()) and any(map(str.strip, texts))
+    return has_both and not _repeats_header(cells, layout)
+
+
+def _repeats_header(cells: list[str], layout: Layout) -> bool:
+    """In a file with vectors, a column's name fails as a number instead."""
+    names = {normalize_name(cell.lstrip("\ufeff").strip('"')) for cell in cells}
+    indices = layout.source, *layout.text_fields.values()
+    return all(normalize_name(layout.names[index]) in names for index in indices)
 
 
 def _get_coordinates(cells: list[str], layout: Layout) -> list[str]:

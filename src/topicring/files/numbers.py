@@ -26,24 +26,17 @@ _LIST_DECODER = msgspec.json.Decoder(list[float])
 class NumberParser:
     """Takes the decimal separator from the first number that has one, and refuses the other.
 
-    "1,234" could also be an integer with a thousands separator. Unless the separator is `declared`
-    or is the `conventional` one of the file's dialect, another number must rule that out. The
-    points of a JSON vector fit either separator, but they make a comma unconventional.
+    "1,234" could also be an integer with a thousands separator. Unless the separator is declared,
+    or is a point in a format that `has_decimal_points`, another number must rule that out.
     """
 
-    def __init__(self, options: ReadOptions, conventional: str) -> None:
+    def __init__(self, options: ReadOptions, has_decimal_points: bool) -> None:
         self._options = options
         self._separator = options.decimal_separator
-        self._conventional = conventional
+        self._has_decimal_points = has_decimal_points
         self._origin = "--decimal"
         self._is_proven = self._separator is not None
-        self._is_confirmed = self._is_proven  # Or conventional.
-        self._has_json_points = False
-
-    def parse_json_vector(self, cell: str) -> list[float] | None:
-        vector = parse_json_list(cell)
-        self._has_json_points |= vector is not None and "." in cell
-        return vector
+        self._is_confirmed = self._is_proven  # Or implied by the format.
 
     def parse_plain_numbers(self, cells: list[str]) -> list[float] | None:
         """The fast path for a row of JSON numbers. Return None if it needs `parse_number`."""
@@ -86,8 +79,7 @@ class NumberParser:
 
     def check_ambiguity(self) -> None:
         """Call after the last row."""
-        is_contradicted = self._has_json_points and self._separator == "," and not self._is_proven
-        if self._separator is not None and (is_contradicted or not self._is_confirmed):
+        if self._separator is not None and not self._is_confirmed:
             name = SEPARATOR_NAMES[self._separator]
             edit = "save the file without thousands separators"
             raise InvalidFileError(
@@ -107,7 +99,7 @@ class NumberParser:
                 "use one decimal separator and no thousands separators",
             )
         self._is_proven = self._is_proven or not _GROUPED_INTEGER_PATTERN.fullmatch(text)
-        self._is_confirmed = self._is_proven or separator == self._conventional
+        self._is_confirmed = self._is_proven or (separator == "." and self._has_decimal_points)
 
 
 def is_truncated_number(text: str, others: Sequence[str]) -> bool:

@@ -154,7 +154,7 @@ class DescriptorReader:
     def _parse_file(self) -> Iterator[list[_ParsedRow]]:
         _check_dialect(self._options)
         records = self.records.read_records()
-        self._numbers = NumberParser(self._options, self.records.conventional_decimal_separator)
+        self._numbers = NumberParser(self._options, self.records.has_decimal_points)
         yield from self._parse_batches(records)
         self.records.check_file()
         if self._errors and self.records.may_end_mid_row:

@@ -35,10 +35,11 @@ class RecordReader(ABC):
     # The file holds rows of an export, but no end mark. Valid once every record has been read.
     is_completeness_unverified = False
     may_be_failed_export = False  # Not even a header. Valid once every record has been read.
-    conventional_decimal_separator = "."
+    has_decimal_points = True  # The format implies that, so 1.234 is no grouped integer.
     title_row_count = 0
     struct_fields: frozenset[str] = frozenset()  # The metadata fields that hold Parquet structs.
     may_end_mid_row = False  # Valid once every record has been read.
+    ignores_last_column = False  # Then a row that is cut inside it equals the whole row.
 
     def __init__(self, stream: BinaryIO, exchange: api.Exchange, options: ReadOptions) -> None:
         raw_stream: Any = stream if stream.seekable() else BlockingReader(stream)

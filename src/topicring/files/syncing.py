@@ -72,6 +72,7 @@ class SyncPlan:
         self._names_publishers = publisher != reader.publishers.token_publisher
         self._is_file_empty = not (reader.row_count or reader.records.export_records)
         self._may_end_mid_row = reader.records.may_end_mid_row
+        self._ignores_last_column = reader.records.ignores_last_column
         self._writes = SpilledArray(matcher.file, WRITE_ENTRY, "source")
         self._source_rows = {
             change: SpilledArray(matcher.file, _LOCATION_ENTRY, "location")
@@ -122,12 +123,15 @@ class SyncPlan:
 
         Also raise if it does not fit the quota.
         """
-        # A row that is truncated inside its last cell still parses, but equals no published row.
-        is_destructive = self.deletion_count or self._is_last_source_published
-        if self._may_end_mid_row and self._is_last_row_written and is_destructive:
+        # A row that is cut inside its last cell still parses. It equals its published row only if
+        # that cell is ignored.
+        may_be_cut = self._may_end_mid_row and (
+            self._is_last_row_written or self._ignores_last_column
+        )
+        if may_be_cut and (self.deletion_count or self._is_last_source_published):
             raise SyncRefusedError(
-                "the last row is new or changed and has no line break, so it may be truncated; "
-                "nothing was written. If the file is complete, end it with a line break"
+                "the last row has no line break, so it may be truncated; nothing was written. "
+                "If the file is complete, end it with a line break"
             )
         if reason := self._describe_excess_deletion():
             sufficient_limit = self.count_sources("withdrawn")

@@ -12,6 +12,16 @@ from topicring.model.errors import TopicringError
 from topicring.model.vectors import canonicalize_vectors
 
 _BATCH_ROW_COUNT = 500
+_SAVE_EMBEDDED = "INSERT OR IGNORE INTO vectors VALUES (?, ?)"
+# A program may copy a descriptor's metadata to another vector. Then neither is known as the text's.
+_SAVE_PUBLISHED = (
+    "INSERT INTO published VALUES (?, ?) "
+    "ON CONFLICT DO UPDATE SET vector = x'' WHERE vector != excluded.vector"
+)
+_READ_VECTOR = (
+    "SELECT coalesce((SELECT vector FROM vectors WHERE key = :key), "
+    "(SELECT vector FROM published WHERE key = :key), x'')"
+)
 
 
 class TextVectors:
@@ -21,8 +31,9 @@ class TextVectors:
         self._spec = spec
         # By default a temporary file, with a bounded cache. It also gives repeated rows one vector.
         self._database = database or sqlite3.connect("")
-        self._database.execute(
-            "CREATE TABLE IF NOT EXISTS vectors (key TEXT PRIMARY KEY, vector BLOB)"
+        self._database.executescript(
+            "CREATE TABLE IF NOT EXISTS vectors (key TEXT PRIMARY KEY, vector BLOB);"
+            "CREATE TEMP TABLE IF NOT EXISTS published (key TEXT PRIMARY KEY, vector BLOB)"
         )
 
     def close(self) -> None:
@@ -31,7 +42,7 @@ class TextVectors:
     def keep_vectors(self, published_rows: Iterable[Row]) -> None:
         """Have `embed_rows` reuse the vectors of these descriptors for their texts."""
         rows = (row for row in published_rows if row.text_digest)
-        self._save_vectors((_format_key(row), row.vector) for row in rows)
+        self._save_vectors(_SAVE_PUBLISHED, ((_format_key(row), row.vector) for row in rows))
 
     def embed_rows(
         self, rows: Iterator[Row], row_count: int, on_progress: ProgressCallback
@@ -48,15 +59,15 @@ class TextVectors:
         if new_texts := {key: row.text for key, row in pairs if not self._read_vector(key)}:
             vectors = load_encoder(self._spec).embed_texts(list(new_texts.values()))
             vectors = canonicalize_vectors(vectors, vectors.shape[1], "cosine")
-            self._save_vectors(zip(new_texts, pack_vectors(vectors), strict=True))
+            self._save_vectors(_SAVE_EMBEDDED, zip(new_texts, pack_vectors(vectors), strict=True))
             self.embedded_count += len(new_texts)
         for key, row in zip(keys, rows, strict=True):
             row.vector, row.text, row.identity = self._read_vector(key), "", b""
 
-    def _save_vectors(self, pairs: Iterable[tuple[str, bytes]]) -> None:
+    def _save_vectors(self, statement: str, pairs: Iterable[tuple[str, bytes]]) -> None:
         try:
             with self._database:
-                self._database.executemany("INSERT OR IGNORE INTO vectors VALUES (?, ?)", pairs)
+                self._database.executemany(statement, pairs)
         except sqlite3.OperationalError as error:
             raise TopicringError(
                 f"cannot store the vectors: {error}; nothing was written. "
@@ -64,8 +75,8 @@ class TextVectors:
             ) from error
 
     def _read_vector(self, key: str) -> bytes:
-        found = self._database.execute("SELECT vector FROM vectors WHERE key = ?", [key]).fetchone()
-        return found[0] if found else b""
+        vector: bytes = self._database.execute(_READ_VECTOR, {"key": key}).fetchone()[0]
+        return vector
 
 
 def _format_key(row: Row) -> str:

@@ -231,3 +231,13 @@ def test_sync_cancels_unknown_writes_before_it_exits(run_command, server, monkey
     assert (result.exit_code, len(unknown_request_ids)) == (1, 1)
     assert (cancelled_request_ids == unknown_request_ids) == can_cancel
     assert ("could not be cancelled" in result.stderr) != can_cancel
+
+
+def test_sync_deletes_nothing_for_a_file_that_is_cut_in_an_ignored_column(run_command, server):
+    rows = [f"s{index},{index},0,0.5,desk-{index}@example.org\n" for index in range(20)]
+    content = "source,v0,v1,v2,contact\n" + "".join(rows)
+    assert run_command("sync", content=content).exit_code == 0
+    assert run_command("sync", content=content[:-1]).exit_code == 0
+    result = run_command("sync", content=content[: -len(rows[-1]) - 5])
+    assert result.exit_code == 1 and "may be truncated" in result.stderr
+    assert len(server.coordinator.rows) == len(rows)

@@ -242,3 +242,12 @@ def test_wide_encoding_is_named(encoding):
 def test_parquet_is_named_when_read_as_text():
     with pytest.raises(InvalidFileError, match="--format parquet"):
         read_rows(encode_parquet(source=["a"]))
+
+
+@pytest.mark.parametrize(("delimiter", "number"), [("\t", "1.250"), (";", "1,250"), ("|", "1.250")])
+def test_only_a_comma_as_the_delimiter_implies_a_decimal_separator(delimiter, number):
+    content = f"source v0 v1 count\na 1 2 950\nb 1 2 {number}\n".replace(" ", delimiter)
+    with pytest.raises(InvalidFileError, match="may be a decimal or a thousands separator"):
+        read_rows(content, number_columns=("count",))
+    rows = read_metadata(content, number_columns=("count",), decimal_separator=number[1])
+    assert rows == [{"count": 950}, {"count": 1.25}]
