@@ -313,6 +313,7 @@ def test_vector_with_copied_metadata_is_not_taken_for_that_of_the_text(
     rows = ROWS[:8]
     catalog = write_catalog(tmp_path / "catalog.csv", rows)
     run_command("sync", catalog, *TEXT_OPTIONS)
+    client.topic_space = client.get_exchange().topic_space
     expected = {item.source: item.vector for item in client.list_descriptors()}
     for item in list(client.list_descriptors()):
         client.register([-value for value in item.vector], item.source, item.metadata)
