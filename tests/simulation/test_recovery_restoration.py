@@ -4,7 +4,7 @@ import asyncio
 import re
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.dispute_support import check_dispute, keep_side
@@ -15,9 +15,11 @@ from tests.support.simulation.recovery_operator import (
     execute_plan,
     preview_recovery,
 )
+from topicring.fencing.fence import Fence
 from topicring.model.errors import InvalidRequestError, UnavailableError
 from topicring.model.request_id import generate_request_id
 from topicring.raft.core.errors import StateRollbackError
+from topicring.recovery import procedure
 from topicring.recovery.lost_copies import CHECK_PERIOD
 
 
@@ -217,6 +219,23 @@ def test_a_recovery_that_lost_nothing_leaves_nothing_to_restore(harness):
         assert all(node.drive.image.quarantined for node in stopped)
         with pytest.raises(InvalidRequestError, match="nothing to restore"):
             await restore_group(operator, group)
+
+
+def test_a_recovery_by_release_0_4_raises_no_alert(harness, monkeypatch):
+    def build_old_fence(*arguments):
+        return Fence(*astuple(build_fence(*arguments))[:6])
+
+    build_fence = procedure._build_fence
+    monkeypatch.setattr(procedure, "_build_fence", build_old_fence)
+
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        harness.destroy_nodes(nodes[2:])
+        harness.add_nodes(3)
+        await harness.recover_ranges(nodes[0])
+        assert await collect_notices(harness) == {}
+        assert any(node.drive.image.quarantined for node in nodes[:2])
 
 
 def test_a_copy_whose_committed_entries_a_leader_lacked_is_named_until_it_is_restored(harness):

@@ -90,9 +90,11 @@ class LostCopyMonitor:
         self, name: str, holder: SurveyedCopy, owners: list[Copy]
     ) -> list[Interval]:
         """Replay the whole copy only if its summary cannot rule them out."""
+        # Up to release 0.4, a fence named no copies. That says nothing about what it has lost.
+        fences = [f for f in self._membership.fences.fences if f.known_generations is not None]
 
         def compare_copy() -> list[Interval]:
-            choices = find_lost_copies([holder], owners, self._membership.fences.fences)
+            choices = find_lost_copies([holder], owners, fences)
             return list(IntervalSet(choice.interval for choice in choices if choice.copy))
 
         if name not in self._replayed_names and compare_copy():
