@@ -15,7 +15,7 @@ import createClient from "openapi-fetch";
 const CONNECTION_ID_HEADER = "topicring-connection";
 const NETWORK_ID_HEADER = "topicring-network";
 const MAX_ATTEMPTS = 4;
-const MAX_DIMENSIONS = 32;
+const MAX_DIMENSIONS = 1024; // No exchange accepts a longer vector.
 const REQUEST_TIMEOUT_MS = 300_000;
 const RETRY_DELAY_MS = 1000;
 const RETRYABLE_STATUSES = [429, 502, 503, 504];

@@ -16,7 +16,7 @@ from tests.support.fake_peer import FakePeer, create_intervals, serve_peer
 from tests.support.http_server import authority, server, verifier
 from tests.support.tcp_relay import serve_relay
 from topicring import Client, ClockSkewError, LocalCluster, OutcomeUnknownError, RequestExpiredError
-from topicring.model.manifest import Manifest
+from topicring.model.manifest import MAX_DIMENSIONS, Manifest
 from topicring.model.request_id import compute_guard_key
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.server.http.responses import Response
@@ -194,3 +194,13 @@ def test_write_with_an_expired_token_is_cancelled_with_the_next(authority, serve
     expired_token = authority.issue_token("alice", lifetime=0)
     assert publish_dataset(server.url, expired_token, retry_token=server.token)
     assert len(server.coordinator.cancelled) == 1
+
+
+def test_failed_registration_of_the_longest_vector_is_cancelled(tmp_path):
+    authority = Authority.create(tmp_path, Manifest(exchange_id="test", dimensions=MAX_DIMENSIONS))
+    peer = FakePeer(authority.manifest)
+    peer.coordinator.row_errors = [RequestExpiredError("final")]
+    with serve_peer(peer, authority.issue_peer("peer-0").create_token_verifier()) as port:
+        url, token = f"http://127.0.0.1:{port}", authority.issue_token("alice")
+        assert not publish_dataset(url, token, vector=[1] * MAX_DIMENSIONS)
+    assert len(peer.coordinator.cancelled) == 1
