@@ -23,6 +23,7 @@ _BYTES_TYPES = (bytes, bytearray, memoryview)
 _NON_VECTOR_TYPES = (str, bytes, Mapping, set, frozenset)
 _TIME_TYPES = (datetime.datetime, datetime.time)
 _MAX_DECIMAL_DIGITS = 76  # Of Arrow's widest decimal.
+_PERIOD_LENGTHS = {"datetime64[Y]": 4, "datetime64[M]": 7, "datetime64[D]": 10}
 _BOUND_SELECTORS = {"gt": max, "gte": min, "lt": min, "lte": max}
 
 
@@ -158,6 +159,7 @@ def _select_bound(name: str, operand: Any) -> Any:
     if isinstance(operand, Mapping) and list(operand) == ["utc"]:
         return _build_utc_bound(operand["utc"])
     if text := _format_timestamp(operand):
+        text = text[: _get_period_length(operand)]
         return {"time": text} if _get_utc_offset(operand) is None else _build_utc_bound(operand)
     return _BOUND_SELECTORS[name](_list_stored_forms(operand))
 
@@ -177,6 +179,13 @@ def _format_timestamp(value: Any) -> str | None:
         value = value.astimezone(datetime.UTC)  # RFC 3339 has no seconds in an offset.
     text: str | None = _convert_value(value)
     return text + "T00:00:00" if text and "T" not in text else text
+
+
+def _get_period_length(value: Any) -> int | None:
+    """Return the length of the ISO 8601 text of a year, a month or a day. None is an instant."""
+    if isinstance(value, datetime.date):
+        return None if isinstance(value, datetime.datetime) else _PERIOD_LENGTHS["datetime64[D]"]
+    return _PERIOD_LENGTHS.get(str(value.dtype))
 
 
 def _get_utc_offset(value: Any) -> datetime.timedelta | None:

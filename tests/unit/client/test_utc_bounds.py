@@ -16,10 +16,10 @@ from topicring.oracle.filters import matches_filter
 MIDNIGHT = datetime.datetime(2026, 3, 1, tzinfo=datetime.UTC)
 NAIVE_MIDNIGHTS = [
     MIDNIGHT.replace(tzinfo=None),
-    MIDNIGHT.date(),
     pd.Timestamp("2026-03-01"),
-    *(np.datetime64("2026-03-01", unit) for unit in ("M", "D", "s", "ns")),
+    *(np.datetime64("2026-03-01", unit) for unit in ("s", "ns")),
 ]
+PERIODS = [MIDNIGHT.date(), *(np.datetime64("2026-03-01", unit) for unit in ("M", "D"))]
 EARLIER, EQUAL = "2026-03-01T00:30:00+02:00", "2026-02-28 19:00:00-05:00"
 LATER = "2026-03-01 00:00:00.000000001+00:00"
 
@@ -48,7 +48,7 @@ def check_bound(bound, earlier, equal, later, others):
         pd.Timestamp(MIDNIGHT).tz_convert("America/New_York"),
         *(
             {"utc": instant}
-            for instant in (MIDNIGHT, *NAIVE_MIDNIGHTS, "2026-03-01T00:00:00Z", EQUAL)
+            for instant in (MIDNIGHT, *NAIVE_MIDNIGHTS, *PERIODS, "2026-03-01T00:00:00Z", EQUAL)
         ),
     ],
     ids=repr,
@@ -57,6 +57,21 @@ def test_bound_with_a_time_zone_compares_rfc_3339_times(bound):
     check_bound(
         bound, [EARLIER], [EQUAL], [LATER], ["unknown", "2026-03-02", "2026-03-01 12:00:00"]
     )
+
+
+@pytest.mark.parametrize(
+    ("bound", "last_time"),
+    [
+        (MIDNIGHT.date(), "2026-03-01T23:59:59.9"),
+        (np.datetime64("2026-03-01"), "2026-03-01T23:59:59.9"),
+        (np.datetime64("2026-03"), "2026-03-31T23:59:59.9"),
+    ],
+    ids=repr,
+)
+def test_day_or_month_as_a_bound_is_the_whole_period(bound, last_time):
+    equal = [EQUAL, "2026-03-01", "2026-03-01T00:00:00", LATER, last_time]
+    next_day = str(np.datetime64(last_time[:10]) + 1)
+    check_bound(bound, [EARLIER, "2026-02-28"], equal, [next_day], ["unknown"])
 
 
 @pytest.mark.parametrize("bound", NAIVE_MIDNIGHTS, ids=repr)
