@@ -212,11 +212,13 @@ def _purge_publisher(client: Client, as_json: bool, publisher: str, is_confirmed
         )
     if not is_confirmed:
         _confirm_purge(f"Delete all {count:,} descriptors of {publisher}?")
-    deleted_count = _delete_published(client, publisher)
+    deleted, failure = _delete_published(client, [publisher])
     if as_json:
-        print_json({"deleted_count": deleted_count, "remaining_publishers": remaining})
+        print_json({"deleted_count": deleted[publisher], "remaining_publishers": remaining})
     else:
-        print_line(f"Deleted: {deleted_count}.")
+        print_line(f"Deleted: {deleted[publisher]}.")
+    if failure:
+        raise failure
 
 
 def _purge_institution(client: Client, as_json: bool, institution: str, is_confirmed: bool) -> None:
@@ -225,11 +227,13 @@ def _purge_institution(client: Client, as_json: bool, institution: str, is_confi
     counts = _count_institution_descriptors(client, institution)
     if not is_confirmed:
         _confirm_purge(f"Delete all descriptors of {_format_counts(counts)}?")
-    deleted = {name: _delete_published(client, name) for name in counts}
+    deleted, failure = _delete_published(client, list(counts))
     if as_json:
         print_json({"deleted_count": sum(deleted.values()), "publishers": deleted})
     else:
         print_line(f"Deleted: {sum(deleted.values())}, of {_format_counts(deleted)}.")
+    if failure:
+        raise failure
 
 
 def _count_institution_descriptors(client: Client, institution: str) -> dict[str, int]:
@@ -250,14 +254,23 @@ def _confirm_purge(question: str) -> None:
     click.confirm(question, abort=True, err=True)
 
 
-def _delete_published(client: Client, publisher: str) -> int:
-    """Delete all descriptors of `publisher`, and return their number."""
-    ids = (
-        descriptor.id for descriptor in client.list_descriptors(publisher=publisher, durable=True)
-    )
-    deleted_count = 0
-    while chunk := list(itertools.islice(ids, _DELETION_CHUNK_SIZE)):
-        deleted_count += sum(client.delete_many(chunk))
-    # Stops late registrations of unlisted ids. Last, so that its failure prevents no deletion.
-    client.delete_source(ALL_SOURCES, publisher=publisher)
-    return deleted_count
+def _delete_published(
+    client: Client, publishers: list[str]
+) -> tuple[dict[str, int], TopicringError | None]:
+    """Delete all their descriptors. Return the acknowledged counts, and what ended that early."""
+    counts = dict.fromkeys(publishers, 0)
+    for publisher in publishers:
+        try:
+            ids = (item.id for item in client.list_descriptors(publisher=publisher, durable=True))
+            while chunk := list(itertools.islice(ids, _DELETION_CHUNK_SIZE)):
+                counts[publisher] += sum(client.delete_many(chunk))
+            # Stops late registrations of unlisted ids. Last, so its failure prevents no deletion.
+            client.delete_source(ALL_SOURCES, publisher=publisher)
+        except TopicringError as error:
+            if isinstance(error, BulkWriteError):
+                counts[publisher] += sum(error.deleted.values())
+            return counts, TopicringError(
+                f"{sum(counts.values())} descriptors were deleted; run it again to finish. "
+                f"A request for publisher {publisher} failed: {error}"
+            )
+    return counts, None

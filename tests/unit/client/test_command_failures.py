@@ -2,6 +2,7 @@
 
 import json
 import signal
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -84,3 +85,16 @@ def test_signal_during_the_cancellation_is_reported(run_command, server, monkeyp
     result = run_command("delete", "0" * 96)
     assert result.exit_code == 1 and "could not be cancelled" in result.stderr
     assert ("first error" in result.stderr) == has_failed
+
+
+@pytest.mark.parametrize("is_last_step", [False, True])
+def test_failed_purge_reports_what_it_deleted(run_command, server, is_last_step):
+    for index in range(3):
+        server.register_descriptor([index, 0, 0])
+    if is_last_step:
+        server.coordinator.delete_source = AsyncMock(side_effect=ForbiddenError("no"))
+    else:
+        server.coordinator.row_errors = [None, None, ForbiddenError("no")]
+    result = run_command("delete", "--publisher", "alice", "--yes", "--json")
+    assert (result.exit_code, json.loads(result.stdout)["deleted_count"]) == (1, 2 + is_last_step)
+    assert f"{2 + is_last_step} descriptors were deleted" in result.stderr
