@@ -2,6 +2,5 @@
 
 from typing import Final
 
-PROTOCOL_VERSION_6: Final = 6
 # Release 0.6.0 has version 6, and must receive nothing that was added in this one.
 PROTOCOL_VERSION_7: Final = 7

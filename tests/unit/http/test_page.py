@@ -128,7 +128,15 @@ def test_exports_keep_text_and_large_integers(page, server):
     assert list(csv.reader(io.StringIO(copied), delimiter="\t")) == rows
 
 
+def refuse_facet_query(route):
+    if "fields" in route.request.post_data_json:
+        route.abort()
+    else:
+        route.continue_()
+
+
 def test_filters_and_each_source_once_survive_a_reload(page, server):
+    page.route("**/v1/query", refuse_facet_query)  # Only the list's queries are counted.
     for index in range(2):
         server.register_descriptor([index, 0, 0], title="Ice")
     search_vector(page, "0 0 0")
@@ -205,10 +213,16 @@ def test_pasted_vectors(page):
         "[1]  0.9 -0.7  0.0",
         " [1]  0.9 -0.7\n [3]  0",
         "[[0.9]\n [-0.7]\n [0]]",
+        "## [1]  0.9 -0.7  0.0",
+        "     [,1] [,2] [,3]\n[1,]  0.9 -0.7    0",
+        "0.9;-0.7;0",
     ):
         with page.expect_request("**/v1/query") as request:
             search_vector(page, text)
         assert request.value.post_data_json["vector"] == [0.9, -0.7, 0], text
+    for text, message in (("0.9\t\t-0.7\t0", "cell is empty"), ("0,9;1", "with a point")):
+        search_vector(page, text)
+        expect(page.locator("#error")).to_contain_text(message)
 
 
 def test_phone_shows_results_and_errors(page, server):
@@ -602,3 +616,87 @@ def test_scroll_that_starts_on_a_slider_keeps_the_topic(browser, server):
         assert page.evaluate("location.hash") == ""
         slider.tap()
         expect(page).to_have_url(re.compile("vector=0%2C.0%2C.0.5"))
+
+
+def get_facet_values(page):
+    return page.locator("#facets h3:text-is('x') + ul button")
+
+
+def test_facet_counts_equal_the_list_that_a_click_gives(page, server, publish_values):
+    publish_values(2020, "2020", 2020, "", *"abcdefgh")
+    publish_values("club", "club", "club", source="shared")
+    search_conditions(page, server, [])
+    expect(get_facet_values(page).first).to_have_text("2020 3")
+    get_facet_values(page).filter(has_text="and 3 other values").click()
+    expect(get_facet_values(page)).to_contain_text(['"" 1', "club 1", "h 1"])
+    get_facet_values(page).first.press("Enter")
+    expect_titles(page, "2020", '"2020"', "2020")
+    expect(get_facet_values(page)).to_have_text(["2020 3"])
+    expect(get_facet_values(page)).to_be_focused()
+    expect(page.locator("#selections")).to_have_text("x: 2020 ×")  # noqa: RUF001
+
+
+def test_facets_apply_the_tests_of_the_page(page, server, publish_values):
+    publish_values("2020-01-01", "2020-01-01", "2021-01-01", "20 km")
+    search_conditions(page, server, ["x gte 2020", "x lt 2021"])
+    expect(get_facet_values(page)).to_have_text(["2020-01-01 2"])
+
+
+def test_facets_say_when_they_are_outdated_partial_or_missing(page, server):
+    register_titles(server, Ice=[1, 0, 0])
+    routes = []
+
+    def hold_facet_query(route):
+        if "fields" in route.request.post_data_json:
+            routes.append(route)
+        else:
+            route.continue_()
+
+    def search_and_get_route(text):
+        with page.expect_request(lambda request: '"fields"' in (request.post_data or "")):
+            search_vector(page, text)
+        expect(page.locator("#facets")).to_have_attribute("aria-busy", "true")
+        while not routes:
+            page.wait_for_timeout(10)
+        return routes.pop()
+
+    page.route("**/v1/query", hold_facet_query)
+    error = {"error": {"code": "overloaded", "message": "busy"}}
+    search_and_get_route("1 0 0").fulfill(status=429, json=error)
+    expect(page.locator("#facet-problem")).to_contain_text("could not be counted")
+    route = search_and_get_route("0 1 0")
+    server.coordinator.missing = create_intervals(2)[1:]
+    route.continue_()
+    expect(page.locator("#facet-problem")).to_contain_text("partial")
+    expect(page.locator("#facets")).to_have_attribute("aria-busy", "false")
+    expect(page.locator("#partial")).to_be_hidden()
+
+
+def test_text_with_several_alternatives_needs_no_particular_range(page):
+    def answer_query(route):
+        stats = {"peers_contacted": 1, "ranges_searched": 1, "rounds": 1, "searched_ranges": []}
+        answer = {"results": [], "partial": True, "missing_ranges": [], "stats": stats}
+        is_unavailable = "max_ranges" in route.request.post_data_json  # The nearest one is down.
+        route.fulfill(status=503 if is_unavailable else 200, json=answer | {"vector": [1, 2, 3]})
+
+    page.route("**/v1/query", answer_query)
+    assert page.evaluate("""async () => {
+        const url = new URL("search.js", document.querySelector("script").src);
+        const { fetchAnswer } = await import(url);
+        const alternative = { filter: {}, tests: [] };
+        return (await fetchAnswer({ text: "ice", k: 1 }, [alternative, alternative])).partial;
+    }""")
+
+
+def test_download_omits_the_text_digest(page, server):
+    server.register_descriptor([1, 0, 0], title="Ice", _text_digest="0")
+    search_vector(page, "1 0 0")
+    assert download_file(page, "CSV")[1].splitlines()[0].endswith(",partial,metadata.title")
+
+
+def test_list_of_peers_stays_marked_as_outdated_while_it_is_filtered(page):
+    page.route("**/v1/peers", lambda route: route.abort())
+    page.locator("#peers summary").click()
+    expect(page.locator("#peer-counts")).to_contain_text("outdated")
+    page.locator("#peer-filter").fill("a")
+    assert "outdated" in page.locator("#peer-counts").text_content()

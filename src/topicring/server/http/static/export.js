@@ -27,7 +27,8 @@ export function copyTable(answer) {
 }
 
 function formatTable({ results, partial }, separator) {
-  const fields = [...new Set(results.flatMap((hit) => Object.keys(hit.metadata)))];
+  const fields = [...new Set(results.flatMap((hit) => Object.keys(hit.metadata)))]
+    .filter((name) => name !== "_text_digest");
   const header = ["distance", "source", "publisher", "id", "partial"];
   const rows = results.map(({ distance, source, publisher, id, metadata }) => [
     distance, source, publisher, id, partial,

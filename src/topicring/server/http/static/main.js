@@ -2,7 +2,7 @@
 
 import { fetchJson } from "./api.js";
 import { copyTable, downloadCsv, downloadJson } from "./export.js";
-import { clearFacets, showFacets, showSelections } from "./facets.js";
+import { clearFacets, markOutdatedFacets, showFacets, showSelections } from "./facets.js";
 import { addCondition, buildFilter, listAmbiguities, showFilters, suggestFields } from "./filters.js";
 import { formatCount, getElement, showAlert } from "./format.js";
 import { connectPeerTable } from "./peers.js";
@@ -91,6 +91,7 @@ async function runSearch(getParameters, shouldScroll = true) {
   const isLatest = () => searchNumber === latestSearchNumber;
   showFailure(null);
   showProgress(true);
+  markOutdatedFacets();
   if (shouldScroll) scrollToAnswer();
   try {
     const parameters = await getParameters(isLatest);
@@ -114,7 +115,7 @@ async function runSearch(getParameters, shouldScroll = true) {
       },
     });
     suggestFields(answer.results);
-    showFacets({ vector: answer.vector ?? query.vector, like: query.like }, alternatives, answer.results, isLatest);
+    showFacets({ ...query, vector: answer.vector ?? query.vector }, alternatives, answer.results, isLatest);
     ringView.setAnswer(answer);
     showMissingRanges(ringView.getMissingRanges());
   } catch (error) {

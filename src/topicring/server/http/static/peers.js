@@ -8,6 +8,7 @@ const MAX_ROW_COUNT = 500;
 const STATES = ["up", "impaired", "down", "left"];
 
 let peers = [];
+let isOutdated = false;
 let timer;
 
 export function connectPeerTable() {
@@ -19,10 +20,11 @@ async function pollPeers() {
   if (getElement("peers").open && !document.hidden) {
     try {
       ({ peers } = await fetchJson("v1/peers"));
-      showRows();
+      isOutdated = false;
     } catch {
-      getElement("peer-counts").textContent = "This peer does not answer, so the list is outdated.";
+      isOutdated = true;
     }
+    showRows();
   }
   clearTimeout(timer);
   if (getElement("peers").open) timer = setTimeout(pollPeers, POLL_INTERVAL_MS);
@@ -35,7 +37,8 @@ function showRows() {
   const counts = STATES.map((state) => [matches.filter((peer) => peer.state === state).length, state])
     .filter(([count]) => count).map(([count, state]) => `${count.toLocaleString("en")} ${state}`);
   const remainder = matches.length > MAX_ROW_COUNT ? `. The first ${MAX_ROW_COUNT} are shown.` : "";
-  getElement("peer-counts").textContent = (counts.join(", ") || "No peer matches.") + remainder;
+  getElement("peer-counts").textContent = isOutdated ? "This peer does not answer, so the list is outdated."
+    : (counts.join(", ") || "No peer matches.") + remainder;
   getElement("peer-rows").replaceChildren(...matches.slice(0, MAX_ROW_COUNT).map(createRow));
 }
 

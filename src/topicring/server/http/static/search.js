@@ -22,7 +22,7 @@ export async function fetchAnswer(query, alternatives) {
   }
   const isText = Boolean(query.text);
   if (isText) { // All pages need one vector, and peers embed a text slightly differently.
-    const { vector } = await fetchJson("v1/query", { text: query.text, k: 1, max_ranges: 1 });
+    const { vector } = await fetchJson("v1/query", { text: query.text, k: 1 });
     query = { ...query, text: null, vector };
   }
   const pages = [];

@@ -6,14 +6,18 @@ const DECIMAL_COMMA_MESSAGE = "Write decimals with a point, as in 0.9.";
 
 // Throws an Error whose message is a sentence for the user.
 export function parseVector(text, labels) {
+  if (/[\d.] *\t *\t\s*[-+−.\d]/.test(text)) throw new Error("A cell is empty in the topic.");
   const content = text
+    .replace(/^ *#[#>]/gm, "") // The output of R Markdown.
+    .replace(/\[(,\d+|\d+,)\](?= +[-+.\d[]| *\n *\[\d+,\])/g, "") // The labels of an R matrix.
     .replace(/,\s*dtype=[\w.']+/, "")
     .replace(/\b(np|numpy|torch)\.\w+(?=\()|\b(array|tensor|c)(?=\()/g, "")
     .replaceAll("−", "-");
   if (content.includes("=")) return parsePairs(text, labels);
   const list = removeIndexLabels(content).replace(/[[\](){}]/g, " ").trim().replace(/\s*,$/, "");
   if (hasDecimalComma(list)) throw new Error(DECIMAL_COMMA_MESSAGE);
-  const vector = list ? list.split(/\s*,\s*|\s+/).map(parseCoordinate) : [];
+  if (list.includes(";") && list.includes(",")) throw new Error(DECIMAL_COMMA_MESSAGE);
+  const vector = list ? list.split(/\s*[,;]\s*|\s+/).map(parseCoordinate) : [];
   if (vector.length !== labels.length) {
     throw new Error(`The topic needs ${labels.length} numbers, but has ${vector.length}.`);
   }
