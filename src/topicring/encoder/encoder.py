@@ -81,6 +81,12 @@ def load_encoder(spec: EncoderSpec) -> Encoder:
         return _loaded[digest]
 
 
+def unload_encoder(spec: EncoderSpec) -> None:
+    """Free the model's memory, once no caller holds the encoder."""
+    with _loading_lock:
+        _loaded.pop(compute_encoder_digest(spec), None)
+
+
 def _build_model(spec: EncoderSpec, files: "ModelFiles") -> "SentenceModel":
     with require_text_extra():
         from topicring.encoder.sentence_model import SentenceModel

@@ -13,8 +13,8 @@ from topicring.model import api
 from topicring.model.errors import InvalidRequestError
 
 RECORD_NAME = "topicring_export"
-# A field of every row of an incomplete export. Unlike the record, it survives a selection of rows
-# and a program that drops a Parquet file's metadata.
+# A field of every row of an export that is incomplete, or of one source. Unlike the record, it
+# survives a selection of rows and a program that drops a Parquet file's metadata.
 PARTIAL_MARK_NAME = "topicring_partial"
 IGNORE_HINT = "--ignore-export-record reads the file like any other"
 ANY_PUBLISHER = "*"  # No publisher can have this name.

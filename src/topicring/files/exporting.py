@@ -77,8 +77,10 @@ def export_descriptors(
             is_omitted = omits_lone_record and record.is_complete and not record.row_count
             encoded_record = b"" if is_omitted else msgspec.json.encode(record)
             batches = rows.read_batches(on_progress)
+            # Without its record, one source must not pass for the publisher's whole catalog.
+            is_partial = source is not None or not record.is_complete
             for chunk in _encode_batches(
-                batches, encoded_record, not record.is_complete, file_format, exchange.dimensions
+                batches, encoded_record, is_partial, file_format, exchange.dimensions
             ):
                 write_all(stream, chunk)
         stream.flush()

@@ -4,7 +4,7 @@ import itertools
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 
-from topicring.encoder.encoder import load_encoder
+from topicring.encoder.encoder import load_encoder, unload_encoder
 from topicring.files.formats import ProgressCallback
 from topicring.files.rows import EncodedRows, Row, encode_rows, pack_vectors
 from topicring.model.encoder import EncoderSpec
@@ -52,6 +52,7 @@ class TextVectors:
             on_progress("Embedding", start, row_count)
             self._add_vectors(batch := list(itertools.islice(rows, _BATCH_ROW_COUNT)))
             yield encode_rows(batch)
+        unload_encoder(self._spec)  # The comparison and the writes need its memory.
 
     def _add_vectors(self, rows: Sequence[Row]) -> None:
         keys = list(map(_format_key, rows))

@@ -167,14 +167,14 @@ class Listing:
 
         `list_sources` returns the published sources, which only a record with an alias needs.
         """
-        renamings = self._find_renamings(list_sources)
+        self._apply_aliases(list_sources)
         rows = self._database.execute("SELECT * FROM entries ORDER BY source, rowid")
         for source, group in itertools.groupby(map(Record._make, rows), lambda row: row.source):
             records = list(group)
             if source is None:
                 self.invalid_records += [InvalidRecord(None, str(item.error)) for item in records]
             elif (record := _select_record(records)).line:
-                self._write_row(stream, record, source, renamings.get(source))
+                self._write_row(stream, record, source)
             elif record.error:
                 self.invalid_records.append(InvalidRecord(source, record.error))
                 self._invalid_sources.add(source)
@@ -223,24 +223,28 @@ class Listing:
         is_same = second.listed_sources == first.listed_sources
         self.defect = second.find_defect() if is_same or is_continuous else _CHANGE_DEFECT
 
-    def _find_renamings(self, list_sources: Callable[[], set[str]]) -> dict[str, str]:
-        """Return the unshared alias of each source that is published only under it."""
+    def _apply_aliases(self, list_sources: Callable[[], set[str]]) -> None:
+        """Rename each record that is published only under its alias, unless it shares that."""
         pairs = self._database.execute(
             "SELECT min(source), alias FROM entries WHERE alias NOT IN "
             "(SELECT source FROM entries WHERE source NOT NULL) "
             "GROUP BY alias HAVING min(source) = max(source)"
         ).fetchall()
         published = list_sources() if pairs else set()
-        return {
-            name: alias for name, alias in pairs if alias in published and name not in published
-        }
+        renamings = [
+            (name, alias) for name, alias in pairs if alias in published and name not in published
+        ]
+        with self._database:
+            self._database.executemany(
+                "UPDATE entries SET source = alias WHERE source = ? AND alias = ?", renamings
+            )
 
-    def _write_row(self, stream: IO[bytes], record: Record, source: str, alias: str | None) -> None:
+    def _write_row(self, stream: IO[bytes], record: Record, source: str) -> None:
         line = record.line or b""
-        if alias:
-            line = msgspec.json.encode(msgspec.json.decode(line) | {"source": alias}) + b"\n"
+        if source == record.alias:
+            line = msgspec.json.encode(msgspec.json.decode(line) | {"source": source}) + b"\n"
         stream.write(line)
-        self._valid_sources.add(alias or source)
+        self._valid_sources.add(source)
         self.truncated_count += record.is_truncated
         if record.omitted_date:
             self.omitted_dates.add_example(f"{record.omitted_date} in {source}")

@@ -1,6 +1,8 @@
+import contextlib
 import hashlib
 import json
 import sys
+import weakref
 
 import msgspec
 import numpy as np
@@ -19,6 +21,9 @@ from topicring.encoder import sentence_model
 from topicring.encoder.encoder import create_encoder, load_encoder
 from topicring.encoder.errors import EncoderError
 from topicring.encoder.model_files import pin_model
+from topicring.files.formats import ignore_progress
+from topicring.files.rows import Row
+from topicring.files.text_vectors import TextVectors
 from topicring.model.encoder import format_topic_space
 
 TEXTS = [row.description for row in list_text_rows()[::30]] + ["海氷 🧊", "a", "\0\u200b"]
@@ -102,6 +107,16 @@ def test_file_of_weights_is_freed_before_the_session_copies_them(monkeypatch):
     session_type = sentence_model.onnxruntime.InferenceSession
     monkeypatch.setattr(sentence_model.onnxruntime, "InferenceSession", create_session)
     assert sentence_model.SentenceModel(files).width == 384
+
+
+def test_model_is_unloaded_after_the_rows_of_a_file_are_embedded(encoder):
+    row = Row(1, None, "lab", "ice", b"", b"{}", text="Sea ice", text_digest="0")
+    with contextlib.closing(TextVectors(encoder.spec)) as vectors:
+        batches = vectors.embed_rows(iter([row]), 1, ignore_progress)
+        next(batches)
+        model = weakref.ref(load_encoder(encoder.spec))
+        assert list(batches) == []
+    assert model() is None
 
 
 def test_name_of_a_special_token_is_text(encoder):

@@ -253,6 +253,17 @@ def test_row_that_a_spreadsheet_changed_is_not_restored(
     assert export_rows(run_command) == expected
 
 
+def test_export_of_one_source_without_its_record_withdraws_no_other(
+    run_command, register, export_file
+):
+    register("alice", "a")
+    register("alice", "b")
+    path = export_file("--source", "a", name="a.parquet")
+    pd.read_parquet(path).to_parquet(path)
+    assert run_command("sync", path, *ANY_DELETION).exit_code == 0
+    assert list_sources(run_command) == ["alice/a", "alice/b"]
+
+
 @pytest.mark.parametrize("name", NAMES)
 def test_partial_export_without_its_record_deletes_nothing(
     run_command, server, register, export_file, name

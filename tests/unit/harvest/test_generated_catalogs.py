@@ -1,6 +1,9 @@
 """A catalog's structure changes between two harvests, and some of its records become invalid."""
 
+import copy
+import json
 import random
+from pathlib import Path
 
 import pytest
 
@@ -16,6 +19,8 @@ from tests.unit.harvest.mirror import Mirror
 
 SEED_COUNT = 150
 BUILDERS = build_data_json, build_schema_org, build_dcat
+ODD_KEYS = "@id", "id", "@type", "@value", "@language", "@set", "@reverse", "@graph", "en", "\udc00"
+ODD_VALUES = None, True, 0, 1e308, float("inf"), "", " ", "N/A", "\0", "\ud83c", "2020/P9999999999Y"
 
 
 @pytest.fixture
@@ -55,6 +60,43 @@ def test_only_deleted_datasets_are_withdrawn_and_every_valid_one_is_published(se
             assert (
                 named_sources | listing.mentioned_sources >= kept_sources & mirror.metadata.keys()
             ), seed
+
+
+def build_odd_value(rng, keys):
+    match rng.randrange(4):
+        case 0:
+            return [build_odd_value(rng, keys) for _ in range(rng.randrange(3))]
+        case 1:
+            return {rng.choice(keys): build_odd_value(rng, keys) for _ in range(rng.randrange(3))}
+    return rng.choice(ODD_VALUES)
+
+
+def list_objects(value):
+    children = (
+        value.values() if isinstance(value, dict) else value if isinstance(value, list) else ()
+    )
+    return [value] * isinstance(value, dict) + [
+        item for child in children for item in list_objects(child)
+    ]
+
+
+@pytest.mark.parametrize("name", ["data.json", "package_search.json", "schema.json", "dcat.jsonld"])
+def test_any_value_in_one_record_leaves_the_other_published(name):
+    sample = json.loads((Path(__file__).parent / "catalogs" / name).read_bytes())
+    for seed in range(5 * SEED_COUNT):
+        rng, document = random.Random(seed), copy.deepcopy(sample)
+        record = next(
+            item
+            for item in list_objects(document)
+            if "https://data.example/dataset/ice" in item.values()
+        )
+        objects = list_objects(record)
+        keys = [*ODD_KEYS, *(key for item in objects for key in item if key != "@context")]
+        for _ in range(3):
+            rng.choice(objects)[rng.choice(keys)] = build_odd_value(rng, keys)
+        mirror = Mirror()
+        mirror.harvest_file(document)
+        assert mirror.metadata["https://data.example/dataset/cod"]["title"] == "Cod", seed
 
 
 def test_ckan_site_that_changes_between_pages_loses_no_lasting_dataset(server):

@@ -121,6 +121,15 @@ def test_identifier_is_the_source_unless_the_landing_page_is_published(mirror):
     assert sorted(mirror.metadata) == ["a", "b", "d", "old"]
 
 
+def test_datasets_that_share_an_identifier_keep_their_published_landing_pages(mirror):
+    mirror.metadata = {url: {"title": "Old"} for url in "ab"}
+    dataset = {"@type": "Dataset", "name": "New", "identifier": "doi:10.5555/collection"}
+    mirror.harvest_file(build_catalog(*(dataset | {"url": url} for url in "ab")))
+    assert {url: fields["title"] for url, fields in mirror.metadata.items()} == dict.fromkeys(
+        "ab", "New"
+    )
+
+
 def test_page_with_only_services_does_not_end_the_listing(server, mirror):
     for index in range(2):
         page = f"{TURTLE_PREFIXES} <> a dcat:Catalog; hydra:next <{index + 1}.ttl>."
