@@ -77,6 +77,25 @@ async def test_token_changes_nothing_of_another_publisher(controller):
     assert get_payload(await entry.node.process.run(_get_row(entry)), 0) == stored
 
 
+@define_script_test(5, request_rate=0.0)
+async def test_id_of_another_publisher_is_refused_at_every_index_of_a_batch(controller):
+    entry, manifest = EntryPeer(controller), controller.exchange.manifest
+    stored = get_payload(await entry.node.process.run(_get_row(entry)), 0)
+    batch = build_batch(manifest, "other", [entry.vector] * 400, list(map(str, range(400))))
+    batch = batch.take(sort_unique_keys(batch.keys)[0])
+    position = sum(batch.get_key(index) < entry.key for index in range(len(batch)))
+    row_count = 40
+    assert row_count <= position <= len(batch) - row_count
+    for index in range(row_count):
+        rows = batch.slice(position - index, position - index + row_count)
+        key_data = rows.key_data.replace(rows.get_key(index), entry.key)
+        write = Registration(entry.generate_id("other"), replace(rows, key_data=key_data).encode())
+        assert isinstance(await entry.send_write(write, "other"), ForbiddenError), index
+    write = Registration(entry.generate_id("other"), batch.encode())
+    assert isinstance(await entry.send_write(write, "other"), WriteReply)
+    assert get_payload(await entry.node.process.run(_get_row(entry)), 0) == stored
+
+
 def _get_row(entry):
     return entry.node.peer.coordinator.get_descriptor(entry.key, 5.0)
 

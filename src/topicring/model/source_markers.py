@@ -4,6 +4,8 @@ A publisher's markers share a prefix, and so nearly always a range.
 """
 
 import hashlib
+import itertools
+from collections.abc import Iterable
 
 import msgspec
 
@@ -34,3 +36,9 @@ def decode_origin(payload: bytes) -> tuple[str, str]:
     """Return the publisher and the source."""
     origin = _ORIGIN_DECODER.decode(payload)
     return origin.publisher, origin.source
+
+
+def decode_sources(payloads: bytes, offsets: Iterable[int]) -> list[bytes]:
+    """Return the UTF-8 source of each payload. Raises `ValueError` unless each is valid JSON."""
+    decode, spans = _ORIGIN_DECODER.decode, itertools.pairwise(offsets)
+    return [decode(payloads[start:stop]).source.encode() for start, stop in spans]

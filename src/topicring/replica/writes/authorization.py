@@ -8,11 +8,11 @@ import logging
 import math
 from collections.abc import Callable
 
-from topicring.curve.interval import CURVE_BYTES, KEY_BYTES
+from topicring.curve.interval import CURVE_BYTES, DIGEST_BYTES, KEY_BYTES
 from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import compute_digests, encode_payload_prefix
 from topicring.model.errors import ForbiddenError, UnauthenticatedError
-from topicring.model.source_markers import compute_marker_prefix, decode_origin
+from topicring.model.source_markers import compute_marker_prefix, decode_sources
 from topicring.protocol.commands import Write
 from topicring.protocol.replica_messages import WriteKind, WriteRequest
 from topicring.replica.state.range_state import RangeState
@@ -21,8 +21,6 @@ from topicring.trust.tokens import Claims
 logger = logging.getLogger(__name__)
 
 REFUSAL_LOG_INTERVAL = 10.0
-# Of one write. Recomputing every id cost a bulk load 4 to 5% (journal/containment.md).
-MAX_VERIFIED_IDS = 16
 
 
 class WriteAuthorizer:
@@ -72,17 +70,14 @@ def _are_own_rows(rows: DescriptorBatch, publisher: str) -> bool:
     prefixes = itertools.repeat(encode_payload_prefix(publisher))
     if not all(map(payloads.startswith, prefixes, offsets, offsets[1:])):
         return False
-    indices = range(0, len(rows), math.ceil(len(rows) / MAX_VERIFIED_IDS))
     try:
-        sources = [
-            decode_origin(payloads[offsets[i] : offsets[i + 1]])[1].encode() for i in indices
-        ]
+        sources = decode_sources(payloads, offsets)
     except (ValueError, RecursionError):
         return False
-    size = 4 * rows.dimensions
-    vector_data = b"".join(rows.vector_data[i * size : (i + 1) * size] for i in indices)
-    digests = compute_digests([publisher] * len(sources), sources, vector_data)
-    return digests == [rows.get_key(index)[CURVE_BYTES:] for index in indices]
+    digests = compute_digests([publisher] * len(sources), sources, rows.vector_data)
+    keys = rows.key_data
+    starts = range(CURVE_BYTES, len(keys), KEY_BYTES)
+    return digests == [keys[start : start + DIGEST_BYTES] for start in starts]
 
 
 def _are_own_markers(keys: bytes, publisher: str) -> bool:
