@@ -58,6 +58,15 @@ class Interval(msgspec.Struct, frozen=True, array_like=True, order=True, gc=Fals
 KEY_SPACE = Interval(KEY_SPACE_START, KEY_SPACE_END)
 
 
+def parse_interval(text: str) -> Interval:
+    """Invert `str(interval)`. Raises `ValueError`."""
+    start, end = (
+        KEY_SPACE_END if part == "end" else bytes.fromhex(part.ljust(2 * KEY_BYTES, "0"))
+        for part in text.removeprefix("[").removesuffix(")").split(", ")
+    )
+    return Interval(start, end)
+
+
 def decode_boundary(boundary: bytes) -> int:
     """Return the number of keys below `boundary`."""
     return 1 << (8 * KEY_BYTES) if boundary == KEY_SPACE_END else int.from_bytes(boundary)

@@ -36,6 +36,13 @@ from topicring.protocol.method import CallError
 from topicring.raft.core.rules import add_drift
 from topicring.recovery.absent_peers import AbsentPeers, classify_absent_peers
 from topicring.recovery.copies import COPY_TIMEOUT
+from topicring.recovery.grant_check import (
+    CHECK_FENCE,
+    TAKE_OVER_GRANTED,
+    TAKE_OVER_GRANTED_IMPORTS,
+    SignedGrant,
+    supports_grant_check,
+)
 from topicring.recovery.messages import (
     INSPECT_COPY,
     TAKE_OVER,
@@ -94,7 +101,9 @@ class RecoveryProcedure:
         absent = self._check_plan(survey, plan, options)
         return self._build_report(survey, plan, options, absent)
 
-    async def recover_ranges(self, grant: RecoveryGrant) -> RecoveryReport:
+    async def recover_ranges(
+        self, grant: RecoveryGrant, signed_grant: SignedGrant
+    ) -> RecoveryReport:
         """Execute and return the plan of the verified `grant`, unless the exchange has changed."""
         options = grant.request.options
 
@@ -113,6 +122,7 @@ class RecoveryProcedure:
         # As in phase 1 of Paxos: this survey either sees a concurrent takeover or prevents it.
         survey, plan, absent, report = await create_granted_plan(generation)
         fence = _build_fence(survey, plan, generation, report.survey_time)
+        await self._request_fence_checks(signed_grant, fence, survey)
         logger.warning("recovering %s at generation %d", list(fence.intervals), generation)
         has_new_copy = await self._publish_fence(fence, survey, absent.ignored_names)
         if self._fences.has_rivals or find_open_disputes(self._fences.fences):
@@ -121,7 +131,7 @@ class RecoveryProcedure:
             raise build_change_error("a peer has returned, or a copy has taken a write")
         if not all(await gather_results(*map(self._verify_replaced_group, plan.replaced_groups))):
             raise build_change_error("a replaced group changed its leader or range, and stopped")
-        await self._send_takeovers(plan.assignments, fence, report.survey_time)
+        await self._send_takeovers(plan.assignments, fence, report.survey_time, signed_grant)
         return report
 
     def _check_plan(self, survey: Survey, plan: Plan, options: RecoveryOptions) -> AbsentPeers:
@@ -175,6 +185,25 @@ class RecoveryProcedure:
         if range_map.is_complete:
             names |= {peer.name for peer in peers} - {peer.name for peer in listed}
         return names
+
+    async def _request_fence_checks(
+        self, signed_grant: SignedGrant, fence: Fence, survey: Survey
+    ) -> None:
+        """Raise if a surveyed peer refuses the grant. A published fence cannot be withdrawn."""
+        endpoint = self._context.endpoint
+
+        async def request_check(peer: PeerInfo) -> None:
+            try:
+                await endpoint.call(peer, CHECK_FENCE, (signed_grant, fence), SURVEY_TIMEOUT)
+            except ForbiddenError as error:
+                raise ForbiddenError(f"nothing was done: {error}") from error
+            except CallError as error:  # If the plan needs this peer, it checks at its takeover.
+                logger.warning("peer %s has not checked the grant: %s", peer.name, error)
+
+        peers = (reply.peer for reply in survey.replies.values())
+        await gather_results(
+            *(request_check(peer) for peer in peers if supports_grant_check(peer, endpoint.local))
+        )
 
     async def _publish_fence(
         self, fence: Fence, survey: Survey, ignored_names: Container[str]
@@ -305,7 +334,11 @@ class RecoveryProcedure:
         )
 
     async def _send_takeovers(
-        self, assignments: list[Assignment], fence: Fence, wall_time: float
+        self,
+        assignments: list[Assignment],
+        fence: Fence,
+        wall_time: float,
+        signed_grant: SignedGrant,
     ) -> None:
         """A takeover trims its peer's replica, so it follows all imports from that replica."""
         unsent, failed, problems = list(assignments), list[Assignment](), []
@@ -327,7 +360,7 @@ class RecoveryProcedure:
         ):
             unsent.remove(assignment)
             try:
-                await self._send_takeover(assignment, fence, wall_time)
+                await self._send_takeover(assignment, fence, wall_time, signed_grant)
             except TopicringError as error:
                 failed.append(assignment)
                 problems.append(
@@ -340,7 +373,9 @@ class RecoveryProcedure:
                 f"{'; '.join(problems)}; run `topicring recover` again to finish"
             )
 
-    async def _send_takeover(self, assignment: Assignment, fence: Fence, wall_time: float) -> None:
+    async def _send_takeover(
+        self, assignment: Assignment, fence: Fence, wall_time: float, signed_grant: SignedGrant
+    ) -> None:
         floor = b""
         if assignment.list_new_intervals():
             # The deduplication records of lost writes are lost with them.
@@ -353,14 +388,21 @@ class RecoveryProcedure:
             floor,
         )
         endpoint, peer, identity = self._context.endpoint, assignment.peer, assignment.identity
+        sends_grant = supports_grant_check(peer, endpoint.local)
         if assignment.needs_imports:
             sources = assignment.copy_identity, assignment.own_interval, assignment.imports
-            request = ImportRequest(fence, takeover, identity, *sources)
-            await endpoint.call(peer, TAKE_OVER_IMPORTS, request, IMPORT_TIMEOUT)
+            imports = ImportRequest(fence, takeover, identity, *sources)
+            if sends_grant:
+                granted = signed_grant, imports
+                await endpoint.call(peer, TAKE_OVER_GRANTED_IMPORTS, granted, IMPORT_TIMEOUT)
+            else:
+                await endpoint.call(peer, TAKE_OVER_IMPORTS, imports, IMPORT_TIMEOUT)
+            return
+        request = TakeoverRequest(fence, takeover, identity)
+        if sends_grant:
+            await endpoint.call(peer, TAKE_OVER_GRANTED, (signed_grant, request), COPY_TIMEOUT)
         else:
-            await endpoint.call(
-                peer, TAKE_OVER, TakeoverRequest(fence, takeover, identity), COPY_TIMEOUT
-            )
+            await endpoint.call(peer, TAKE_OVER, request, COPY_TIMEOUT)
 
 
 def _check_rivals(undecided_choices: list[Choice]) -> None:

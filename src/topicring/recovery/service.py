@@ -8,14 +8,15 @@ from topicring.curve.interval import KEY_SPACE
 from topicring.fencing.quarantine_store import CopyOrigin
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.lifecycle import MembershipLifecycle
-from topicring.model.errors import UnavailableError
+from topicring.model.errors import ForbiddenError, UnavailableError
 from topicring.model.ring import PeerInfo
 from topicring.protocol.commands import HistoryCommand, Takeover, Write, encode_command
 from topicring.protocol.handoff_messages import STEP_TIMEOUT
 from topicring.protocol.method import Sender
 from topicring.protocol.steps import TargetStep
-from topicring.recovery import messages
+from topicring.recovery import grant_check, messages
 from topicring.recovery.copies import CopyReader, summarize_state
+from topicring.recovery.grant_check import GrantChecker, SignedGrant, supports_grant_check
 from topicring.recovery.imports import CommandSink, import_intervals
 from topicring.recovery.messages import ImportRequest, MemberReport, StateSummary, SurveyReply
 from topicring.replica.context import ReplicaContext
@@ -29,8 +30,13 @@ CONFIRMATION_TIMEOUT = 6.0
 
 class RecoveryService:
     def __init__(
-        self, context: ReplicaContext, range_map: RangeMap, membership: MembershipLifecycle
+        self,
+        context: ReplicaContext,
+        range_map: RangeMap,
+        membership: MembershipLifecycle,
+        grant_checker: GrantChecker,
     ) -> None:
+        self._grant_checker = grant_checker
         self._context = context
         self._range_map = range_map
         self._membership = membership
@@ -43,8 +49,10 @@ class RecoveryService:
         context.endpoint.register(messages.SURVEY_PEER, self._handle_survey)
         context.endpoint.register(messages.INSPECT_COPY, self._handle_inspection)
         context.endpoint.register(messages.FIND_MISSING_REQUESTS, self._handle_request_search)
-        context.endpoint.register(messages.TAKE_OVER, self._handle_takeover)
-        context.endpoint.register(messages.TAKE_OVER_IMPORTS, self._handle_takeover)
+        context.endpoint.register(messages.TAKE_OVER, self._handle_older_takeover)
+        context.endpoint.register(messages.TAKE_OVER_IMPORTS, self._handle_older_takeover)
+        context.endpoint.register(grant_check.TAKE_OVER_GRANTED, self._handle_takeover)
+        context.endpoint.register(grant_check.TAKE_OVER_GRANTED_IMPORTS, self._handle_takeover)
 
     async def _handle_survey(self, request: messages.SurveyRequest, sender: Sender) -> SurveyReply:
         self._fences.receive_fences(request.fences, sender.peer)
@@ -93,7 +101,22 @@ class RecoveryService:
     async def _handle_request_search(self, search: messages.RequestSearch, _: Sender) -> list[bool]:
         return await self._copies.find_missing_requests(search)
 
-    async def _handle_takeover(self, request: messages.TakeoverRequest, sender: Sender) -> bool:
+    async def _handle_takeover(
+        self, granted_request: tuple[SignedGrant, messages.TakeoverRequest], sender: Sender
+    ) -> bool:
+        signed_grant, request = granted_request
+        self._grant_checker.check_fence(signed_grant, request.fence, request.takeover)
+        return await self._accept_takeover(request, sender)
+
+    async def _handle_older_takeover(
+        self, request: messages.TakeoverRequest, sender: Sender
+    ) -> bool:
+        """Release 0.6 checks the grant only on the peer that runs `recover`, and sends none."""
+        if supports_grant_check(sender.peer, self._context.endpoint.local):
+            raise ForbiddenError(f"peer {self._name} refuses a takeover without a grant")
+        return await self._accept_takeover(request, sender)
+
+    async def _accept_takeover(self, request: messages.TakeoverRequest, sender: Sender) -> bool:
         async with self._takeover_lock:
             if request.fence.generation != self._promised_generation:
                 raise self._build_conflict_error()

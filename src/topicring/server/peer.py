@@ -23,6 +23,7 @@ from topicring.model.status import PeerStatus, QuorumReadCause, Role
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.router import LogRouter
 from topicring.recovery.election import ConfirmedElection
+from topicring.recovery.grant_check import GrantChecker
 from topicring.recovery.lost_copies import LostCopyMonitor
 from topicring.recovery.procedure import RecoveryProcedure
 from topicring.recovery.quarantine import QuarantineCleaner
@@ -106,7 +107,8 @@ class Peer:
         self.gossip.roster.find_leaderless_ids = self.find_leaderless_ids
         self.surveyor = Surveyor(runtime, endpoint, self.gossip)
         HandoffService(self._context, replicas, self.membership.fences.covers_handoff)
-        RecoveryService(self._context, self.gossip.range_map, self.membership)
+        grant_checker = GrantChecker(endpoint, verifier)
+        RecoveryService(self._context, self.gossip.range_map, self.membership, grant_checker)
         FounderReservation(runtime, endpoint, seeds)
         MembershipService(self._context, self.gossip, self.membership, replicas)
 

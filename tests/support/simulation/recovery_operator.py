@@ -6,6 +6,7 @@ import logging
 from tests.support.simulation.election_operator import attempt_election
 from tests.support.simulation.history import ViolationError
 from tests.support.simulation.host import WALL_TIME_ORIGIN
+from tests.support.simulation.trust import sign_simulated_grant
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.recovery import RecoveryGrant, RecoveryOptions
 from topicring.protocol.raft_state import IdOrigin
@@ -113,8 +114,9 @@ def create_grant(node, report):
     return RecoveryGrant(report.build_request(), WALL_TIME_ORIGIN + node.host.scheduler.now)
 
 
-def execute_grant(node, grant):
-    return node.process.run(node.peer.recovery.recover_ranges(grant))
+def execute_grant(node, grant, signed_grant=None):
+    signed_grant = signed_grant or sign_simulated_grant(grant)
+    return node.process.run(node.peer.recovery.recover_ranges(grant, signed_grant))
 
 
 def execute_plan(node, report):

@@ -12,6 +12,7 @@ from topicring.gossip.range_map import RangeMap
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.recovery import RecoveryGrant, RecoveryOptions
 from topicring.recovery import procedure
+from topicring.recovery.grant_check import CHECK_FENCE
 from topicring.recovery.messages import SURVEY_PEER, Import
 from topicring.recovery.planner import Assignment
 from topicring.recovery.survey import Survey, SurveyedGroup
@@ -44,7 +45,8 @@ class FakeRing:
         """Return the peers that got a takeover, or none if the plan was found to have changed."""
         report = await self.procedure.preview_recovery(RecoveryOptions())
         try:
-            await self.procedure.recover_ranges(RecoveryGrant(report.build_request(), 0.0))
+            grant = RecoveryGrant(report.build_request(), 0.0)
+            await self.procedure.recover_ranges(grant, mock.sentinel.signed_grant)
         except UnavailableError as error:
             assert "has changed since the survey" in str(error)
         return self.takeover_names
@@ -54,7 +56,8 @@ class FakeRing:
             raise UnavailableError(f"{peer.name} is down")
         if method is SURVEY_PEER:
             return self.later_replies[peer.name]
-        self.takeover_names.append(peer.name)
+        if method is not CHECK_FENCE:
+            self.takeover_names.append(peer.name)
         return True
 
 
@@ -108,7 +111,7 @@ async def test_copy_is_trimmed_only_after_its_import(ring, is_import_failing):
         Assignment(target.peer, target.identity, target.identity, 1, HIGH, HIGH, imports=imports),
     ]
     ring.later_replies = build_replies(source, target)
-    takeovers = ring.procedure._send_takeovers(assignments, mock.Mock(), 0.0)
+    takeovers = ring.procedure._send_takeovers(assignments, mock.Mock(), 0.0, mock.Mock())
     if is_import_failing:
         ring.failing_names.add("b")
         with pytest.raises(OutcomeUnknownError, match="still needs the copy on a"):
