@@ -19,6 +19,7 @@ from topicring.fencing.dispute import MAX_LEADER_SILENCE
 from topicring.fencing.fence import Fence
 from topicring.fencing.fences import SET_NAME
 from topicring.protocol.steps import SourcePhase, TargetPhase
+from topicring.model.recovery import RecoveryReport
 from topicring.recovery import procedure
 
 _FIELD_COUNT_OF_RELEASE_0_5 = 10
@@ -361,7 +362,13 @@ def test_group_that_a_grant_replaces_on_purpose_quarantines_its_copies(harness, 
             fence = build_fence(*arguments)
             return replace(fence, replaced_ids=fence.dead_ids)
 
-        with mock.patch.object(procedure, "_build_fence", build_replacing_fence):
+        def build_replacing_report(**fields):
+            replaced_groups = dict.fromkeys(fields["lost_groups"], "[0, end)")
+            return replace(RecoveryReport(**fields), replaced_groups=replaced_groups)
+
+        with mock.patch.multiple(
+            procedure, _build_fence=build_replacing_fence, RecoveryReport=build_replacing_report
+        ):
             async with recover_minority(harness) as (founder, majority):
                 expected_keys, [fence] = get_keys(founder), get_fences(founder).fences
                 if is_fence_shortened:  # As a relay of release 0.5.0 passes it on.
