@@ -31,6 +31,7 @@ and the check on and off in the running peers, alternately, on a shared machine.
 The two columns are separate runs, and a single row takes the same path in both, so its figures show the spread.
 The guess was that every id would fit the budget of 3%. It did not: by itself the check took 1.4 and 3.0 µs a row, and now takes 0.19 and 0.33.
 A bug that computes ids wrongly does so for many rows, so a sample finds it. Every row's publisher is still checked.
+That argument missed a bug that affects one row, so every id is now recomputed ([10.120](bugs/bug-10.120-ids-were-sampled.md)).
 
 ## Limits in the admission certificate
 

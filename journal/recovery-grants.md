@@ -12,6 +12,8 @@ so no check on that peer can help. Only someone who can ask the other institutio
 | Every peer, with the grant inside the fence | A peer of 0.5.0 drops unknown fields when it relays a fence, and stored fences have no grant. |
 | **The peer that runs it, at the control socket** | It stops mistakes, which is the threat: admitted peers are trusted anyway. The simulator needs no keys. |
 
+Later, every surveyed peer was made to check it too ([10.121](bugs/bug-10.121-grant-checked-by-one-peer.md)).
+
 The control commands have new names, so a command of 0.5.0 cannot start a recovery on a new peer, and a new command cannot start an unchecked one on an old peer.
 
 ## What is signed

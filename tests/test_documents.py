@@ -113,3 +113,9 @@ def test_manual_names_only_existing_commands_and_options():
         for argument in find_unknown_arguments(arguments)
     ]
     assert not unknown_arguments, "\n".join(unknown_arguments)
+
+
+def test_manual_saves_no_token_with_the_default_umask():
+    lines = (line for path in list_documents() for line in path.read_text("utf-8").splitlines())
+    saving_lines = [line for line in lines if re.search(r"topicring issue-token [^|]* > ", line)]
+    assert saving_lines and all("umask 077" in line for line in saving_lines)

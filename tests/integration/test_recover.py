@@ -13,6 +13,7 @@ from tests.support.waiting import wait_until
 from topicring import Client, LocalCluster
 from topicring.model.errors import UnauthenticatedError, UnavailableError
 from topicring.server.control import send_command
+from topicring.trust.authority import Authority
 
 
 def run_command(*arguments, answer=""):
@@ -56,6 +57,29 @@ def test_one_survivor_recovers_and_the_returning_majority_rejoins(cluster):
         client.register(VECTOR, "https://data.example/after")
         sources = {hit.source for hit in client.query(VECTOR).results}
     assert sources == {"https://data.example/before", "https://data.example/after"}
+
+
+def test_fence_outlasts_the_root_that_granted_it(cluster):
+    survivor, *lost = cluster.peers
+    keys = "--exchange-dir", cluster.exchange_dir, "--via", survivor.address
+    assert run_command("replace-root", *keys).returncode == 0
+    for peer in lost:
+        cluster.kill_peer(peer.name)
+    wait_until(lambda: run_recover(survivor, "--dry-run").returncode == 0)
+    assert run_recover(survivor, "--yes").returncode == 0
+    cluster.start_peer(lost[0].name)
+    cluster.add_peers(1)
+    for options in (["--finish"], [], ["--finish"]):
+        run_command("replace-root", *keys, "--force", *options)
+    assert Authority.load(cluster.exchange_dir).roots.current.roots[0].number == 2
+
+    # It has seen neither the fence nor its grant, whose root is retired.
+    credentials = Authority.load(cluster.exchange_dir).issue_peer(lost[1].name)
+    command = lost[1].command
+    credentials.save(Path(command[command.index("--credentials") + 1]), overwrite=True)
+    cluster.start_peer(lost[1].name)
+    cluster.wait_until_ready()
+    assert list(Path(lost[1].data_dir).glob("quarantine*"))
 
 
 def test_voters_that_were_given_up_dispute_the_recovery_and_keep_their_writes():

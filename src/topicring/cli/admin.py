@@ -20,6 +20,7 @@ from topicring.runtime.files import create_directory, path_exists
 from topicring.server.compilation_log import print_compilation_log
 from topicring.trust import certificates
 from topicring.trust.authority import (
+    ADMINISTRATOR_TOKEN_LIFETIME_DAYS,
     PEER_LIFETIME_DAYS,
     SECONDS_PER_DAY,
     TOKEN_LIFETIME_DAYS,
@@ -155,7 +156,12 @@ def _resolve_institution(authority: Authority, name: str, given: str | None, out
 @click.command("issue-token")
 @add_exchange_directory_option
 @click.option("--publisher", required=True, help="The name shown with the token's descriptors.")
-@click.option("--days", type=_DAYS, default=TOKEN_LIFETIME_DAYS, help="Token lifetime.")
+@click.option(
+    "--days",
+    type=_DAYS,
+    show_default=f"{TOKEN_LIFETIME_DAYS}; {ADMINISTRATOR_TOKEN_LIFETIME_DAYS} with --administrator",
+    help="Token lifetime.",
+)
 @click.option("--administrator", is_flag=True, help="May write any publisher's descriptors.")
 @click.option(
     "--quota",
@@ -172,7 +178,7 @@ def _resolve_institution(authority: Authority, name: str, given: str | None, out
 def issue_token(
     exchange_directory: Path,
     publisher: str,
-    days: int,
+    days: int | None,
     administrator: bool,
     quota: int | None,
     write_rate: int | None,
@@ -191,7 +197,7 @@ def issue_token(
     authority = Authority.load(exchange_directory)
     token = authority.issue_token(
         publisher,
-        lifetime=days * SECONDS_PER_DAY,
+        lifetime=None if days is None else days * SECONDS_PER_DAY,
         is_administrator=administrator,
         quota=0 if administrator else DEFAULT_QUOTA if quota is None else quota,
         write_rate=0 if administrator else DEFAULT_WRITE_RATE if write_rate is None else write_rate,

@@ -39,6 +39,8 @@ from topicring.trust.tokens import Claims, decode_token
 SECONDS_PER_DAY = 86_400
 PEER_LIFETIME_DAYS = 730
 TOKEN_LIFETIME_DAYS = 365
+# It may change every descriptor, and travels to the leaders of other institutions.
+ADMINISTRATOR_TOKEN_LIFETIME_DAYS = 1
 
 AUTHORITY_FILE = "authority.json"
 
@@ -179,7 +181,7 @@ class Authority:
         self,
         publisher: str,
         *,
-        lifetime: float = TOKEN_LIFETIME_DAYS * SECONDS_PER_DAY,
+        lifetime: float | None = None,
         is_administrator: bool = False,
         quota: int = 0,
         write_rate: int = 0,
@@ -193,6 +195,9 @@ class Authority:
             raise InvalidRequestError(
                 f"publisher must be {institution} or NAME@{institution}, got {publisher!r}"
             )
+        if lifetime is None:
+            days = ADMINISTRATOR_TOKEN_LIFETIME_DAYS if is_administrator else TOKEN_LIFETIME_DAYS
+            lifetime = days * SECONDS_PER_DAY
         token_id, expires_at = secrets.token_hex(8), int(time.time() + lifetime)
         token_id = qualify_name(token_id, institution)
         entry_ids = group_publisher_entries(self.read_revocations())

@@ -1,6 +1,7 @@
 import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -79,6 +80,15 @@ def test_issue_token_prints_only_the_token(authority):
     [token] = run_command("issue-token --publisher lab --administrator").stdout.splitlines()
     claims = authority.decode_token(token)
     assert (claims.publisher, claims.is_administrator) == ("lab", True)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_days"),
+    [("", 365), ("--administrator", 1), ("--administrator --days 7", 7)],
+)
+def test_administrator_token_lasts_one_day_by_default(authority, options, expected_days):
+    token = run_command(f"issue-token --publisher lab {options}").stdout.strip()
+    assert round((authority.decode_token(token).expires_at - time.time()) / 86_400) == expected_days
 
 
 def test_revoke_selects_by_token_id_publisher_and_peer(authority):

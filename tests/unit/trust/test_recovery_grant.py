@@ -1,6 +1,7 @@
 """Only the administrator's current key signs a grant, and only after the plan was shown."""
 
 import time
+from unittest import mock
 
 import msgspec
 import pytest
@@ -8,12 +9,16 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from topicring.cli.main import main
+from topicring.curve.interval import KEY_SPACE
+from topicring.fencing.fence import Fence
 from topicring.model.errors import ForbiddenError, InvalidRequestError, UnauthenticatedError
 from topicring.model.recovery import RecoveryGrant, RecoveryRequest, TakeoverReport
+from topicring.recovery.grant_check import GrantChecker, SignedGrant
 from topicring.trust.admission import accept_admission, admit_institution, request_admission
 from topicring.trust.recovery_grant import MAX_FILE_BYTES, sign_grant, verify_grant
 from topicring.trust.replacement import introduce_root, retire_root
 from topicring.trust.ring_file import RingFile, write_ring_file
+from topicring.trust.tokens import TokenVerifier
 
 REQUEST = RecoveryRequest(
     exchange_id="test",
@@ -133,3 +138,21 @@ def test_a_grant_ends_with_the_root_that_signed_it(authority):
     with pytest.raises(UnauthenticatedError, match="under a current key"):
         verify_grant(earlier_grant, authority.roots)
     assert verify_grant(sign_grant(authority, REQUEST, 1000.0), authority.roots).request == REQUEST
+
+
+@pytest.mark.parametrize("ring_id", [int(REQUEST.ring_id, 16), None])
+def test_other_peer_checks_a_grant_by_the_newer_of_its_roots_and_the_senders(authority, ring_id):
+    verifier = TokenVerifier(authority.roots)
+    checker = GrantChecker(mock.Mock(ring_id=ring_id), verifier)
+    fence = Fence(10**6, (KEY_SPACE,), (), (), (), known_generations=(), survey_time=1000.0)
+    earlier_grant = sign_grant(authority, REQUEST, 1000.0)
+    checker.check_fence(SignedGrant(earlier_grant, ()), fence)
+    introduce_root(authority)
+    retire_root(authority)
+    updates = authority.roots.signed_updates
+    checker.check_fence(SignedGrant(sign_grant(authority, REQUEST, 1000.0), updates), fence)
+    with pytest.raises(ForbiddenError, match="under a current key"):
+        checker.check_fence(SignedGrant(earlier_grant, updates), fence)
+    verifier.set_roots(authority.roots)
+    with pytest.raises(ForbiddenError, match="under a current key"):
+        checker.check_fence(SignedGrant(earlier_grant, ()), fence)
