@@ -22,7 +22,7 @@ from tests.support.waiting import wait_until
 from topicring import Client, LocalCluster
 from topicring.cli.main import main
 from topicring.cli.trust_session import TrustSession
-from topicring.model.errors import InvalidRequestError, TopicringError
+from topicring.model.errors import InvalidRequestError, QuotaExceededError, TopicringError
 from topicring.model.manifest import Manifest
 from topicring.trust import admission, replacement
 from topicring.trust.authority import Authority
@@ -245,17 +245,22 @@ def test_root_of_release_0_3_is_not_replaced_while_a_peer_is_stopped(monkeypatch
         assert Authority.load(cluster.exchange_dir).roots.newest_root.number == 0
 
 
+def restart_with_empty_directories(cluster):
+    directory, peers = cluster.exchange_dir, cluster.peers
+    exchange_id = Authority.load(directory).manifest.exchange_id
+    for peer in peers:
+        cluster.stop_peer(peer.name)
+    for peer in peers:
+        shutil.rmtree(peer.data_dir)
+        for path in Path("/dev/shm").glob(f"*{exchange_id}-{peer.name}.watermark"):
+            path.unlink()
+        cluster.start_peer(peer.name)
+
+
 def test_unjoined_peer_confirms_nothing_and_a_new_ring_has_the_revocations():
     with LocalCluster(peers=3) as cluster:
         directory, peers = cluster.exchange_dir, cluster.peers
-        exchange_id = Authority.load(directory).manifest.exchange_id
-        for peer in peers:
-            cluster.stop_peer(peer.name)
-        for peer in peers:
-            shutil.rmtree(peer.data_dir)
-            for path in Path("/dev/shm").glob(f"*{exchange_id}-{peer.name}.watermark"):
-                path.unlink()
-            cluster.start_peer(peer.name)
+        restart_with_empty_directories(cluster)
         for arguments in (["revoke"], ["renew"], ["replace-root"], ["replace-root", "--finish"]):
             output = run_command(directory, peers[0], *arguments, expected_exit_code=1)
             assert "has not joined the ring" in output
@@ -266,6 +271,23 @@ def test_unjoined_peer_confirms_nothing_and_a_new_ring_has_the_revocations():
         assert result.exit_code == 0, result.output
         assert all(is_token_refused(peer, token) for peer in peers)
         wait_until(lambda: all(map(is_ready, peers)))
+
+
+def test_new_ring_has_the_changed_limits_of_institutions(tmp_path):
+    with LocalCluster(peers=3) as cluster:
+        authority, peers = Authority.load(cluster.exchange_dir), cluster.peers
+        polar = create_institution(authority, tmp_path / "polar", "polar")
+        request, _ = admission.request_admission(polar.directory, "polar")
+        admission.admit_institution(authority, "polar", request.encode(), max_descriptors=1)
+        restart_with_empty_directories(cluster)
+        options = "--exchange-dir", str(authority.directory), "--replace-ring"
+        result = CliRunner().invoke(main, ["bootstrap", *options, *(p.address for p in peers)])
+        assert result.exit_code == 0, result.output
+        cluster.wait_until_ready()
+        with Client(peers[0].url, token=polar.issue_token("polar")) as client:
+            client.register([0.5] * 16, "https://example.org/first")
+            with pytest.raises(QuotaExceededError):
+                client.register([0.5] * 16, "https://example.org/second")
 
 
 def test_finish_from_a_backup_names_a_later_publisher_with_descriptors(tmp_path):

@@ -18,8 +18,8 @@ from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys,
 from topicring.fencing.dispute import MAX_LEADER_SILENCE
 from topicring.fencing.fence import Fence
 from topicring.fencing.fences import SET_NAME
-from topicring.protocol.steps import SourcePhase, TargetPhase
 from topicring.model.recovery import RecoveryReport
+from topicring.protocol.steps import SourcePhase, TargetPhase
 from topicring.recovery import procedure
 
 _FIELD_COUNT_OF_RELEASE_0_5 = 10

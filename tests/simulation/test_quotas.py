@@ -1,15 +1,19 @@
 import asyncio
+from unittest import mock
 
 import pytest
 
+from tests.support.simulation.gateways import add_gateway
 from tests.support.simulation.script import define_script_test
-from topicring.coordinator.quotas import BURST_SECONDS, Charge
+from topicring.coordinator.quotas import BURST_SECONDS, CHARGE_REFUNDABLE_ROWS, Charge
 from topicring.model.errors import (
     OverloadedError,
     QuotaExceededError,
     TooLargeError,
     UnavailableError,
 )
+from topicring.protocol.method import CallError, NotSentError
+from topicring.recovery.messages import SURVEY_PEER
 
 
 def list_nodes(controller):
@@ -190,3 +194,41 @@ async def test_institution_limit_holds_within_5_seconds_through_every_coordinato
         charges = [Charge("lab", 1, 10_000, 0), Charge("@lab", 1, 1000, 0)]
         with pytest.raises(QuotaExceededError, match="institution lab has 1,200 descriptors"):
             await node.peer.coordinator.charge_accounts(charges, 5)
+
+
+@define_script_test(5)
+async def test_gateway_that_cannot_dial_the_quota_owner_shares_its_account(controller):
+    leader, seed, *_ = list_nodes(controller)
+    gateway = add_gateway(controller.exchange, reachable_share=0.0, seeds=[seed.address])
+    await controller.exchange.wait_until(lambda: gateway.is_ready)
+    endpoint = gateway.peer.endpoint
+
+    async def dial_leader():
+        with pytest.raises(CallError):
+            await endpoint.call(leader.info, SURVEY_PEER, None, 5)
+
+    await gateway.process.run(dial_leader())
+    assert endpoint.is_suspected(leader.info)
+    await seed.peer.coordinator.charge_rows(Charge("lab", 100, 0, 10), 5)
+    with pytest.raises(OverloadedError, match="write rate"):
+        await gateway.process.run(gateway.peer.coordinator.charge_rows(Charge("lab", 50, 0, 10), 5))
+
+
+@define_script_test(5)
+async def test_quota_owner_learns_of_the_rows_that_a_fallback_account_admitted(controller):
+    leader, other, *_, entry = list_nodes(controller)
+    await other.peer.coordinator.charge_rows(Charge("lab", 1, 10, 0), 5)
+    call = entry.peer.endpoint.call
+
+    def lose_charges(peer, method, *arguments):
+        if method is CHARGE_REFUNDABLE_ROWS:
+            raise NotSentError("unreachable")
+        return call(peer, method, *arguments)
+
+    with mock.patch.object(entry.peer.endpoint, "call", lose_charges):
+        await entry.peer.coordinator.charge_rows(Charge("lab", 8, 10, 0), 5)
+        await register_rows(controller, entry, 8)
+        await asyncio.sleep(5)
+    await asyncio.sleep(2)
+    with pytest.raises(QuotaExceededError, match="has 8 descriptors"):
+        await leader.peer.coordinator.charge_rows(Charge("lab", 8, 10, 0), 5)

@@ -26,6 +26,7 @@ from topicring.runtime.environment import SystemRuntime
 from topicring.transport.endpoint import Endpoint
 from topicring.trust.authority import Authority
 from topicring.trust.founding_ticket import check_declarations, discard_ticket, spend_ticket
+from topicring.trust.renewal import Renewer
 from topicring.trust.ring_file import RingFile, read_ring_file, write_ring_file
 
 _CONNECT_TIMEOUT = 10.0
@@ -111,11 +112,14 @@ async def _bootstrap_ring(
         discard_ticket(authority)
 
     async with open_endpoint(authority.issue_command_credentials(), timeout) as endpoint:
+        # A token or a peer's certificate may carry limits that the administrator has changed since.
+        has_offers = authority.read_signed_revocations() or Renewer(authority).list_limit_offers()
         for address in addresses:
             await _wait_for_listener(endpoint, address)
-            if authority.read_signed_revocations():  # The new ring replaces an earlier one.
+            if has_offers:
                 session = await connect_session(authority, endpoint, address)
                 await session.exchange_revocations()
+                await session.offer_limits()
         if earlier_ring:
             await check_ring_is_gone(authority, endpoint, earlier_ring, addresses, replace_ring)
         ring_id = await bootstrap_ring(

@@ -119,6 +119,9 @@ class TrustSession:
             raise UnavailableError(f"peer {peer.name} rejected the list's signature or format")
         return enforced
 
+    async def offer_limits(self) -> None:
+        await self._offer_institutions(self._renewer.list_limit_offers())
+
     async def fetch_records(self) -> None:
         request = FetchRequest([], [KEY_SPACE])
         self.records = await self._endpoint.call(self.peer, FETCH, request, _CALL_TIMEOUT)
@@ -222,7 +225,7 @@ class TrustSession:
 
     async def renew_peers(self, is_forced: bool) -> RenewalReport:
         revocations, renewer = await self.exchange_revocations(), self._renewer
-        await self._offer_institutions(renewer.list_limit_offers())
+        await self.offer_limits()
         is_replacing_root = len(self._authority.roots.current.roots) > 1
         if is_replacing_root and self._authority.institution:
             await self._exchange_institutions()  # Its peers need its new certificate.

@@ -2,7 +2,8 @@
 
 One leader, chosen by rendezvous hashing, keeps a publisher's account in memory. It adds up the
 registered rows, and counts the real descriptors only when that sum reaches the quota. While it is
-unreachable, the next leader in that order or the entry peer keeps one. See journal/quotas.md.
+unreachable, the next leader in that order or the entry peer keeps one, and the entry peer reports
+those rows to the first leader later. See journal/quotas.md.
 
 An institution's limit is the quota of one more account, which counts all of its publishers.
 """
@@ -12,6 +13,7 @@ import contextlib
 import functools
 import heapq
 import math
+from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -30,6 +32,8 @@ from topicring.model.errors import (
 )
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.protocol.method import Method, Sender
+from topicring.runtime.tasks import gather_results
+from topicring.transport.health import SUSPICION_DURATION
 from topicring.trust.names import is_own_publisher
 
 BURST_SECONDS = 10
@@ -46,6 +50,7 @@ UNCOUNTED_FRACTION = 0.1
 # Bounds the calls that a publisher at its quota causes.
 COUNTED_RANGES_PER_SECOND = 50
 QUOTA_OWNER_CHECK_INTERVAL = 5.0
+REPORT_INTERVAL = 1.0
 # A count misses the admitted rows that are still in flight, so one at the quota is repeated.
 RECOUNT_DELAY = 3.0
 # For an institution, only this long after an accepted charge does a small write not wait.
@@ -73,7 +78,8 @@ class Refund(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
 CHARGE_REFUNDABLE_ROWS: Method[Charge, float] = Method(117, Charge, float, may_forward=True)
 REFUND_ROWS: Method[Refund, bool] = Method(118, Refund, bool, may_forward=True)
 
-_Receipt = tuple[PeerInfo, float]  # The quota owner, and `Refund.charged_at`.
+# The quota owner, `Refund.charged_at`, and whether that is not the first quota owner.
+_Receipt = tuple[PeerInfo, float, bool]
 _ChargeResult = _Receipt | OverloadedError | QuotaExceededError
 
 
@@ -97,6 +103,10 @@ class QuotaEnforcer:
         self._context = context
         self._accounts: dict[str, _Account] = {}
         self._unchecked_deadlines: dict[str, float] = {}  # By account, after a charge from here.
+        self._failure_times: dict[str, float] = {}  # Of the last failed charge, by quota owner.
+        # By account: rows that this peer has admitted, and that the first quota owner has missed.
+        self._unreported_counts: Counter[str] = Counter()
+        self._reporting: asyncio.Task[None] | None = None
         self._quota_owner_check: asyncio.Task[None] | None = None
         self._quota_owner_indices: dict[str, list[int]] = {}  # Into the routes, by publisher.
         self._quota_owner_revision = -1, -1  # Of the range map, for `_quota_owner_indices`.
@@ -157,7 +167,9 @@ class QuotaEnforcer:
         async def send_refund() -> None:
             if isinstance(result := await task, TopicringError):
                 return
-            quota_owner, charged_at = result
+            quota_owner, charged_at, is_fallback = result
+            if is_fallback:
+                self._unreported_counts -= Counter({charge.publisher: row_count})
             refund = Refund(charge.publisher, row_count, charged_at)
             with contextlib.suppress(TopicringError):  # The next count has the same effect.
                 await self._context.endpoint.call(quota_owner, REFUND_ROWS, refund, CHARGE_TIMEOUT)
@@ -165,35 +177,68 @@ class QuotaEnforcer:
         self._context.tasks.spawn(send_refund())
 
     async def _submit_charge(self, charge: Charge) -> _ChargeResult:
+        leaders = list(map(RangeRecord.get_leader, self._list_quota_owner_ranges(charge.publisher)))
+        quota_owner = next(filter(self._is_reachable, filter(None, leaders)), None)
+        is_fallback = quota_owner is None or quota_owner is not leaders[0]
         try:
-            if not (receipt := await self._send_charge(charge)):
-                receipt = self._context.endpoint.local, await self._apply_charge(charge)
+            charged_at = await self._send_charge(quota_owner, charge) if quota_owner else None
+            if quota_owner is None or charged_at is None:
+                quota_owner, is_fallback = self._context.endpoint.local, True
+                charged_at = await self._apply_charge(charge)
         except (OverloadedError, QuotaExceededError) as refusal:
+            if is_fallback and charge.is_admitted:
+                self._schedule_report(charge)
             self._unchecked_deadlines[charge.publisher] = -math.inf
             return refusal
+        if is_fallback:
+            self._schedule_report(charge)
         duration = (
             INSTITUTION_UNCHECKED_DURATION if _get_institution(charge.publisher) else math.inf
         )
         self._unchecked_deadlines[charge.publisher] = self._context.runtime.get_time() + duration
-        return receipt
+        return quota_owner, charged_at, is_fallback
 
-    async def _send_charge(self, charge: Charge) -> _Receipt | None:
-        """Return None if no quota owner has answered."""
+    def _is_reachable(self, quota_owner: PeerInfo) -> bool:
+        """A failed dial makes a peer suspected too, but a charge can take a relay."""
         endpoint = self._context.endpoint
-        quota_owners = map(RangeRecord.get_leader, self._list_quota_owner_ranges(charge.publisher))
-        quota_owner = next(
-            (owner for owner in quota_owners if owner and not endpoint.is_suspected(owner)), None
-        )
-        if quota_owner is None:
-            return None
+        if not endpoint.is_suspected(quota_owner):
+            return True
+        failure_time = self._failure_times.get(quota_owner.name, -math.inf)
+        has_failed = self._context.runtime.get_time() < failure_time + SUSPICION_DURATION
+        return endpoint.has_failed_dial(quota_owner) and not has_failed
+
+    async def _send_charge(self, quota_owner: PeerInfo, charge: Charge) -> float | None:
+        """Return `Refund.charged_at`, or None if `quota_owner` has not answered."""
+        endpoint = self._context.endpoint
         try:
-            return quota_owner, await endpoint.call(
-                quota_owner, CHARGE_REFUNDABLE_ROWS, charge, CHARGE_TIMEOUT
-            )
+            return await endpoint.call(quota_owner, CHARGE_REFUNDABLE_ROWS, charge, CHARGE_TIMEOUT)
         except (OverloadedError, QuotaExceededError):
             raise
         except TopicringError:
+            self._failure_times[quota_owner.name] = self._context.runtime.get_time()
             return None
+
+    def _schedule_report(self, charge: Charge) -> None:
+        if charge.quota:
+            self._unreported_counts[charge.publisher] += charge.row_count
+            self._reporting = self._reporting or self._context.tasks.spawn(self._report_rows())
+
+    async def _report_rows(self) -> None:
+        """Rows that are reported twice, or already counted, only cause an earlier count."""
+
+        async def report_account(publisher: str, row_count: int) -> None:
+            records = self._list_quota_owner_ranges(publisher)
+            if records and (quota_owner := records[0].get_leader()):
+                # Without limits in the charge, only a relay's refusal can raise.
+                with contextlib.suppress(OverloadedError):
+                    charge = Charge(publisher, row_count, 0, 0, is_admitted=True)
+                    if await self._send_charge(quota_owner, charge) is not None:
+                        self._unreported_counts -= Counter({publisher: row_count})
+
+        while self._unreported_counts:
+            await asyncio.sleep(REPORT_INTERVAL)
+            await gather_results(*(report_account(*i) for i in self._unreported_counts.items()))
+        self._reporting = None
 
     def _list_quota_owner_ranges(self, publisher: str) -> list[RangeRecord]:
         range_map, name = self._context.range_map, publisher.encode()

@@ -54,6 +54,7 @@ class Joiner:
         self.contacts: Sequence[Member] = ()  # Of that group, if its record may be outdated.
         self.is_address_verified = False
         self.refusal: str | None = None  # Why the last group did not admit this peer.
+        self.exceeds_peer_limit = False  # That group knew of no slot that this peer has.
         self.capacity_warning = ActiveWarning(logger)
         # The map may still list a group that has dissolved, is full or does not answer.
         self._avoided_ids: deque[GroupId] = deque(maxlen=MAX_AVOIDED_GROUPS)
@@ -105,6 +106,7 @@ class Joiner:
         request = JoinRequest(record.group_id, member, not self.is_address_verified)
         group = GroupCaller(context, record.group_id, (*record.members, *contacts))
         started_at = context.runtime.get_time()
+        self.exceeds_peer_limit = False
         try:
             reply = await group.call(JOIN_GROUP, request, JOIN_TIMEOUT)
         except InvalidRequestError as error:
@@ -115,7 +117,7 @@ class Joiner:
         except QuotaExceededError as error:
             if self.refusal != str(error):
                 logger.warning("waiting to join: %s", error)
-            self.refusal = str(error)
+            self.refusal, self.exceeds_peer_limit = str(error), True
             return None
         except TopicringError as error:
             logger.info("could not join group %x: %s", record.group_id, error)

@@ -270,7 +270,8 @@ class MembershipLifecycle:
         )
 
     def _fits_no_range(self) -> bool:
-        return self._gossip.range_map.is_complete and self.get_capacity_warning() is not None
+        is_refused = self._joiner.exceeds_peer_limit or self.get_capacity_warning() is not None
+        return self._gossip.range_map.is_complete and is_refused
 
     def _has_been_member(self) -> bool:
         return self._was_member or bool(self.replica and self.replica.log.is_admitted)

@@ -1,32 +1,87 @@
-"""An institution's limit on its peers, as the leader that admits one can check it.
+"""An institution's limit on its peers, as the leader that admits one checks it.
 
-The range map is only a hint, so peers that join different groups at once can exceed the limit.
+The range map shows a new member only after seconds. So all leaders first reserve a joiner's slot at
+one of them, which rendezvous hashing chooses for the institution.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 
-from topicring.model.errors import QuotaExceededError
-from topicring.model.ring import Member, PeerInfo, RangeRecord
+import xxhash
+
+from topicring.gossip.range_map import RangeMap
+from topicring.model.errors import QuotaExceededError, UnavailableError
+from topicring.model.ring import PeerInfo
+from topicring.model.versions import PROTOCOL_VERSION_7
+from topicring.protocol.method import CallError, Method, Sender
+from topicring.replica.context import ReplicaContext
+
+# Long enough for the admission to commit, and for gossip to spread its record.
+RESERVATION_LIFETIME = 60.0
+RESERVATION_TIMEOUT = 3.0
+
+# Takes the joiner and its institution's limit. Needs protocol version 7.
+RESERVE_PEER_SLOT: Method[tuple[PeerInfo, int], bool] = Method(
+    153, tuple[PeerInfo, int], bool, may_forward=True
+)
 
 
 def check_peer_limit(
-    peer: PeerInfo, max_peers: int, records: Sequence[RangeRecord], own_members: Iterable[Member]
+    context: ReplicaContext, peer: PeerInfo, max_peers: int, others: Iterable[PeerInfo]
 ) -> None:
-    """Raise if `peer` would be one credential too many. `own_members` may not be in `records` yet.
+    """Raise if `peer` would be one credential too many beside `others`.
 
-    A credential that is listed is never refused, and one that needs a replacement is not counted.
+    A silent member counts until it is removed or revoked, because its return is not checked.
     """
-    members = [
-        *own_members,
-        *(m for record in records for m in record.members + record.absent_members),
-    ]
-    members = [member for member in members if member.peer.institution == peer.institution]
-    if any(member.peer.credential_name == peer.credential_name for member in members):
-        return
-    lost_ids = {member_id for record in records for member_id in record.load.unreachable_ids}
-    names = {m.peer.credential_name for m in members if not (m.is_absent or m.id in lost_ids)}
-    if len(names) >= max_peers:
+    names = {
+        other.credential_name
+        for other in others
+        if other.institution == peer.institution and not context.endpoint.is_peer_revoked(other)
+    }
+    if peer.credential_name not in names and len(names) >= max_peers:
         raise QuotaExceededError(
             f"institution {peer.institution} has {len(names):,} peers in the ring, and its limit "
-            f"is {max_peers:,}; let one leave, or ask the administrator for a larger --max-peers"
+            f"is {max_peers:,}; let one leave, revoke a lost one, or ask the administrator for a "
+            "larger --max-peers"
         )
+
+
+def list_ring_peers(range_map: RangeMap) -> list[PeerInfo]:
+    records = range_map.get_records()
+    return [member.peer for record in records for member in record.members + record.absent_members]
+
+
+async def reserve_peer_slot(
+    context: ReplicaContext, range_map: RangeMap, peer: PeerInfo, max_peers: int
+) -> None:
+    """Raise if other groups are admitting the last peers that the limit allows, or may be."""
+    records, endpoint = range_map.get_records(), context.endpoint
+    if not records or any(
+        p.credential_name == peer.credential_name for p in list_ring_peers(range_map)
+    ):
+        return
+    name = peer.institution.encode()
+    leader = max(records, key=lambda r: xxhash.xxh3_64_intdigest(name, r.group_id)).get_leader()
+    problem = f"the limit of institution {peer.institution} cannot be checked now"
+    if leader is None:
+        raise UnavailableError(f"{problem}: a range has no leader")
+    if min(leader.version, endpoint.local.version) >= PROTOCOL_VERSION_7:
+        try:
+            await endpoint.call(leader, RESERVE_PEER_SLOT, (peer, max_peers), RESERVATION_TIMEOUT)
+        except CallError as error:
+            raise UnavailableError(f"{problem}: {error}") from error
+
+
+class PeerSlotReservations:
+    def __init__(self, context: ReplicaContext, range_map: RangeMap) -> None:
+        self._context = context
+        self._range_map = range_map
+        self._expiries: dict[PeerInfo, float] = {}
+        context.endpoint.register(RESERVE_PEER_SLOT, self._handle_reservation)
+
+    def _handle_reservation(self, request: tuple[PeerInfo, int], _: Sender) -> bool:
+        (peer, max_peers), now = request, self._context.runtime.get_time()
+        self._expiries = {joiner: time for joiner, time in self._expiries.items() if now < time}
+        others = [*list_ring_peers(self._range_map), *self._expiries]
+        check_peer_limit(self._context, peer, max_peers, others)
+        self._expiries[peer] = now + RESERVATION_LIFETIME
+        return True

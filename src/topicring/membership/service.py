@@ -9,6 +9,7 @@ from topicring.health.member_health import measure_cpu, probe_peer
 from topicring.health.member_status import CALL_TIMEOUT
 from topicring.membership.leadership.tasks import LeaderTasks
 from topicring.membership.lifecycle import MembershipLifecycle
+from topicring.membership.peer_limit import PeerSlotReservations
 from topicring.model.errors import ForbiddenError, UnavailableError
 from topicring.model.ring import GroupId, Member, MemberId, PeerInfo
 from topicring.protocol import membership_messages
@@ -43,6 +44,7 @@ class MembershipService:
         self._replicas = replicas
         self._disk = context.disk
         self._split_rows = SplitRows()
+        PeerSlotReservations(context, gossip.range_map)
         endpoint.register(membership_messages.OFFER_MEMBERSHIP, self._handle_offer)
         endpoint.register(membership_messages.CREATE_GROUP, self._handle_founding)
         endpoint.register(KEEP_SPLIT_ROWS, self._handle_split_rows)

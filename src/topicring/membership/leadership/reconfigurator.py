@@ -22,7 +22,7 @@ from topicring.balancing.placement import (
 from topicring.balancing.spread import count_voter_slots
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
-from topicring.membership.peer_limit import check_peer_limit
+from topicring.membership.peer_limit import check_peer_limit, list_ring_peers, reserve_peer_slot
 from topicring.membership.stop_grants import count_remaining_voters, list_active_grants
 from topicring.model.errors import (
     InvalidRequestError,
@@ -139,6 +139,8 @@ class Reconfigurator:
                 self._check_capacity(member.peer)
                 self._begin_admission(member.id)
                 await self._verify_address(member)
+            if max_peers := self._check_peer_limit(member):
+                await reserve_peer_slot(self._context, self._range_map, member.peer, max_peers)
                 self._check_peer_limit(member)
             self._check_capacity(member.peer)
             self._joiners[member.id] = member
@@ -383,10 +385,13 @@ class Reconfigurator:
         if has_sibling_limit(members, peer, group_size):
             raise OverloadedError(f"the group has its limit of workers of {peer.credential_name}")
 
-    def _check_peer_limit(self, member: Member) -> None:
+    def _check_peer_limit(self, member: Member) -> int:
+        """Return the limit of the institution of `member`, or 0."""
         if max_peers := self._context.get_limits(member.peer.institution).max_peers:
             own_members = [*self._log.latest_configuration.members, *self._joiners.values()]
-            check_peer_limit(member.peer, max_peers, self._range_map.get_records(), own_members)
+            others = [*(m.peer for m in own_members), *list_ring_peers(self._range_map)]
+            check_peer_limit(self._context, member.peer, max_peers, others)
+        return max_peers
 
     def _begin_admission(self, member_id: MemberId) -> None:
         now, log = self._context.runtime.get_time(), self._log

@@ -1,0 +1,62 @@
+"""An institution's `--max-peers` holds through restarts and simultaneous joins."""
+
+import asyncio
+from unittest import mock
+
+from tests.support.simulation.script import define_script_test
+from topicring.trust.certificates import InstitutionLimits
+
+
+def add_limited_node(exchange, name):
+    exchange.verifier.institution_limits["lab"] = InstitutionLimits(1, max_peers=1)
+    return exchange.add_node(exchange.add_host("region0", "lab"), f"{name}@lab")
+
+
+async def start_member_and_waiting_peer(exchange):
+    member = add_limited_node(exchange, "a")
+    await exchange.wait_until(lambda: member.is_ready)
+    waiting = add_limited_node(exchange, "b")
+    await exchange.wait_until(lambda: waiting.peer and waiting.peer.membership.get_join_refusal())
+    return member, waiting
+
+
+@define_script_test(5, request_rate=1.0)
+async def test_silent_member_counts_until_it_is_revoked(controller):
+    exchange = controller.exchange
+    member, waiting = await start_member_and_waiting_peer(exchange)
+    for downtime in (15, 60):  # Unreachable, and absent.
+        await member.stop()
+        await asyncio.sleep(downtime)
+        member.start()
+        await exchange.wait_until(lambda: member.is_ready)
+        assert waiting.replica is None
+    member.decommission()
+    for node in exchange.nodes.values():
+        node.peer.endpoint.set_revocations(lambda name, _: name == member.name)
+    async with asyncio.timeout(60):
+        await exchange.wait_until(lambda: waiting.is_ready)
+
+
+@define_script_test(5, 5, request_rate=1.0)
+async def test_simultaneous_joiners_of_different_groups_share_the_limit(controller):
+    exchange, group_ids = controller.exchange, controller.get_group_ids()
+
+    async def choose_own_group(joiner, *_):
+        is_first = joiner._context.endpoint.local.name == "a@lab"
+        await asyncio.sleep(5 - exchange.scheduler.now % 5)
+        return joiner._range_map.get_record(group_ids[is_first])
+
+    with mock.patch("topicring.membership.joiner.Joiner._choose_fitting_group", choose_own_group):
+        nodes = [add_limited_node(exchange, name) for name in "ab"]
+        await asyncio.sleep(90)
+    [waiting] = [node for node in nodes if node.replica is None]
+    assert "--max-peers" in waiting.peer.get_status().unready_reason
+    waiting.decommission()
+
+
+@define_script_test(5, request_rate=1.0)
+async def test_peer_that_waits_for_the_limit_can_leave(controller):
+    _, waiting = await start_member_and_waiting_peer(controller.exchange)
+    async with asyncio.timeout(60):
+        await waiting.process.run(waiting.peer.leave())
+    waiting.decommission()
