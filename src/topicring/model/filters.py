@@ -18,7 +18,6 @@ from topicring.model.api import MAX_ANY_OF_DEPTH
 from topicring.model.errors import InvalidRequestError, TooLargeError
 from topicring.model.misspellings import find_expected_format
 from topicring.model.times import ALL_TIME_KEYS, parse_time
-from topicring.model.words import split_words
 
 MAX_CONDITION_COUNT = 16  # In one object.
 # These four count over a filter and all its alternatives.
@@ -212,6 +211,9 @@ class _Compiler:
         return sorted({encode_key(value, f"{path}[{i}]") for i, value in enumerate(operand)})
 
     def _parse_words(self, operand: Any, path: str) -> tuple[bytes, ...]:
+        # Imported here, because the operators' commands need the clauses' types, but no numba.
+        from topicring.model.words import split_words
+
         if not isinstance(operand, str) or not (words := split_words(operand)):
             raise InvalidRequestError(
                 f"{path} must be a string with a letter or a digit, got {_format_value(operand)}"
