@@ -64,8 +64,10 @@ async def open_disk(directory):
 
 
 def build_entries(start, stop, term=1, size=100):
+    """A record must not end in a zero byte, by which tests find the padding."""
     return [
-        Entry(index, term, random.Random(index).randbytes(size)) for index in range(start, stop)
+        Entry(index, term, random.Random(index).randbytes(size), digest=1)
+        for index in range(start, stop)
     ]
 
 
