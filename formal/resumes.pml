@@ -4,22 +4,26 @@
  * write. The limits of docs/promises.md are left out: a snapshot is over 15 s old, and of several
  * restored voters, each has a stall or a corrected wall clock, and some voter still has the write.
  *
- * All 5 voters are snapshotted before the write, with open links. Any 3 acknowledge it. Up to
- * RESTORED voters resume, at any times. Any voter may be silent at any step. A wall clock may also
- * step without a resume, which must expire no id while 4 voters answer.
+ * OLD and NEW are the voter sets, as bit masks; they differ in a joint configuration. All voters
+ * are snapshotted before the write. Any quorum stores it, so it stands for a vote too. Up to
+ * RESTORED voters resume, at any times. Any voter may be silent at any step, but a check after a
+ * resume has a link to a voter that was not restored, or an answer from one. A wall clock may also
+ * step without a resume, which must expire no id while 4 voters answer. rollbacks.pml has the
+ * restored leader.
  */
 
 #define VOTERS 5
-#define ALL 31
+#define ALL (OLD | NEW)
 #define HAS(set, voter) (((set) >> (voter)) & 1)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#define IS_QUORUM(set) (2 * COUNT((set) & OLD) > COUNT(OLD) && 2 * COUNT((set) & NEW) > COUNT(NEW))
 
 /* Sets of voters. */
 byte holders, restored, expired;
 byte behind;  /* Their monotonic clocks, and so their group clocks, have lost the snapshot's age. */
 byte stalled;  /* Their monotonic clocks have jumped, and they have not checked that yet. */
 byte stepped;  /* Their wall clocks have stepped, and they have not checked that yet. */
-byte set;
+byte set, linked;
 bool is_acknowledged;
 bool is_alone;  /* No further voter may resume. */
 
@@ -40,9 +44,23 @@ bool is_alone;  /* No further voter may resume. */
 /* Those of `set` that answer under their ids, with the group clock of `voter`. */
 #define CONFIRMING(voter) (set & ~expired & (HAS(behind, voter) -> behind : ~behind))
 #ifdef WITHOUT_FOURTH_VOTER
-#define IS_CONFIRMED(voter) (COUNT(CONFIRMING(voter)) >= 3)
+#define SUFFICIENT_COUNT 3
 #else
-#define IS_CONFIRMED(voter) (COUNT(CONFIRMING(voter)) >= 4)
+#define SUFFICIENT_COUNT 4
+#endif
+#ifdef WITHOUT_EVERY_ANSWER
+#define REQUIRED linked
+#else
+#define REQUIRED (linked | set)
+#endif
+#define IS_CONFIRMED(voter) (IS_QUORUM(CONFIRMING(voter)) && \
+    (COUNT(CONFIRMING(voter)) >= SUFFICIENT_COUNT || !(REQUIRED & ~CONFIRMING(voter))))
+
+/* How many clocks of the quorum `set` must be ahead to expire the others. */
+#ifdef WITHOUT_SINGLE_WITNESS
+#define WITNESS_COUNT 2
+#else
+#define WITNESS_COUNT (COUNT(set) == 2 && (COUNT(OLD) == 3 || COUNT(NEW) == 3) -> 1 : 2)
 #endif
 
 inline resume_voter() {
@@ -50,7 +68,7 @@ inline resume_voter() {
     holders = holders & ~(1 << _pid)
 }
 
-#define CAN_RESUME (is_acknowledged && !HAS(restored | expired, _pid) && !is_alone)
+#define CAN_RESUME (is_acknowledged && HAS(ALL, _pid) && !HAS(restored | expired, _pid) && !is_alone)
 
 active [VOTERS] proctype run_voter() {
 end:
@@ -65,7 +83,7 @@ end:
     :: d_step {  /* Resume with both clocks as they were. */
         CAN_RESUME && !restored -> resume_voter(); behind = 1 << _pid; is_alone = true
     }
-    :: d_step { !restored && !stalled -> stepped = 1 << _pid }
+    :: d_step { HAS(ALL, _pid) && !restored && !stalled -> stepped = 1 << _pid }
     :: d_step { _pid == 0 && !stepped -> stalled = ALL }  /* All are paused. */
     :: d_step {  /* Check a stall. Any voter may be silent. */
         HAS(stalled, _pid) -> expired = expired | 1 << _pid
@@ -73,19 +91,24 @@ end:
     :: d_step {  /* All voters answer all checks of a stall. */
         _pid == 0 && stalled == ALL && !expired && !behind ->
         for (set : 0 .. VOTERS - 1) {
-            expired = expired | (HAS_LATEST_LOG(set) -> 0 : 1 << set)
+            expired = expired | (HAS_LATEST_LOG(set) -> 0 : ALL & 1 << set)
         }
         set = 0; stalled = 0
     }
     :: atomic {  /* The voters in `set` answer its check. */
         HAS(stepped & ~expired, _pid) ->
         select (set : 0 .. ALL);
+        set = set & ALL;
+        if
+        :: linked = ALL
+        :: set & ~restored -> linked = restored  /* The others were down at the snapshots. */
+        fi;
         if
         :: IS_CONFIRMED(_pid)
         :: else -> assert(restored || expired || COUNT(set) < 4); expired = expired | 1 << _pid
         fi;
         stepped = stepped & ~(1 << _pid);
-        set = 0
+        set = 0; linked = 0
     }
     od
 }
@@ -96,12 +119,13 @@ end:
     :: atomic {
         select (set : 0 .. ALL);
         if
-        :: COUNT(set) < 3 || (set & ~ACTIVE)
+        :: !IS_QUORUM(set) || (set & ~ACTIVE)
         :: else ->
             if
             :: !is_acknowledged -> holders = set; is_acknowledged = true
 #ifndef WITHOUT_GROUP_CLOCK
-            :: (set & behind) && COUNT(set & ~behind) >= 2 -> expired = expired | (set & behind)
+            :: (set & behind) && COUNT(set & ~behind) >= WITNESS_COUNT ->
+                expired = expired | (set & behind)
 #endif
             :: else -> assert(set & holders || !holders)
             fi

@@ -18,7 +18,8 @@ BOUNDS = {
     "modes": "LEASE=2",
     "release": "TERMS=2 REQUESTS=2 SLOTS=1 RESTARTS=1",
     "watermark": "IDS=3 STATES=1",
-    "resumes": "RESTORED=3",
+    "resumes": "OLD=31 NEW=31 RESTORED=3",
+    "rollbacks": "OLD=7 NEW=7 ENTRIES=2",
     "disks": "PEERS=3 SLOTS=3 FAULTY=1 ENTRIES=5 FAULTS=1",
     "evidence": "PEERS=4 ENTRIES=4",
     "copies": "ENTRIES=4",
@@ -29,7 +30,18 @@ BOUNDS = {
     "handoff": "GROUPS=3 HANDOFFS=2 WRITES=2 OTHER_HANDOFFS=1",
 }
 HOLDER_RESTART_BOUNDS = "TERMS=1 ENTRIES=2 LEASE=1 REQUESTS=1 DELAYED_STATUSES=1 RESTARTS=1"
+# As bit masks: 3, 4 and 5 voters, a replacement among 3, and the growth from 3 and from 4.
+VOTER_SETS = [
+    f"OLD={old} NEW={new}" for old, new in [(7, 7), (15, 15), (31, 31), (7, 11), (7, 15), (15, 31)]
+]
+OTHER_BOUNDS = [
+    ("leases", HOLDER_RESTART_BOUNDS),
+    *(("resumes", f"{sets} RESTORED=3") for sets in VOTER_SETS),
+    *(("rollbacks", f"{sets} ENTRIES=2") for sets in VOTER_SETS),
+    *(("rollbacks", f"{sets} ENTRIES=0 FAST") for sets in VOTER_SETS),
+]
 VARIANT_BOUNDS = {
+    "WITHOUT_SINGLE_WITNESS": "OLD=7 NEW=7 RESTORED=1",
     "WITHOUT_STATUS_ORDER": HOLDER_RESTART_BOUNDS,
     "WITHOUT_GRANT_AFTER_RESTART": "TERMS=2 LEASE=2 REQUESTS=1 RESTARTS=1",
     "WITHOUT_TOMBSTONE": "PEERS=4 SLOTS=3 FAULTY=1 ENTRIES=5 FAULTS=0",
@@ -39,7 +51,7 @@ VARIANT_BOUNDS = {
 
 @pytest.mark.parametrize(
     ("model", "bounds"),
-    [*BOUNDS.items(), ("leases", HOLDER_RESTART_BOUNDS)],
+    list(dict.fromkeys([*BOUNDS.items(), *OTHER_BOUNDS])),
 )
 def test_model_has_no_violation(model, bounds):
     assert check_model(model, bounds).violation is None
