@@ -26,6 +26,18 @@ class Rejection(msgspec.Struct, frozen=True, array_like=True, gc=False):
     term: int
 
 
+class RequiredEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A follower's last entry if that is of the leader's term, and else its last committed one.
+
+    The leader has written or inherited it, so a leader that lacks it has been rolled back.
+    """
+
+    index: int
+    term: int
+    digest: int
+    recovery_id: int  # Of the last recovery in the follower's log, or 0.
+
+
 class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
     term: int
 
@@ -51,6 +63,9 @@ class Append(_Message, frozen=True, tag=0):
     grant: Grant | None
     reported_index: int = 0  # The highest that the receiver has reported as synced in this term.
     group_time: float | None = None  # Of the sender's `GroupClock`, here and below.
+    previous_digest: int = 0
+    # An upper bound on the receiver's `GroupClock.offset`, which a witness has confirmed.
+    max_clock_offset: float | None = None
 
 
 class Status(_Message, frozen=True, tag=1):
@@ -77,6 +92,7 @@ class Status(_Message, frozen=True, tag=1):
     is_lagging: bool  # Its event loop runs late, so its round trips overstate its distance.
     write_age: float  # Seconds for which its disk has been busy with the current write.
     group_time: float | None = None
+    required_entry: RequiredEntry | None = None  # None from protocol version 6.
 
 
 class VoteRequest(_Message, frozen=True, tag=2):
@@ -129,6 +145,7 @@ class ShortAppend(_Message, frozen=True, tag=6):
     commit_index: int
     acknowledged_index: int
     needs_sync: bool  # The `Ack` follows the sync, and not the append.
+    group_time: float | None = None
 
 
 class Ack(_Message, frozen=True, tag=7):
@@ -138,6 +155,7 @@ class Ack(_Message, frozen=True, tag=7):
     sequence: int
     appended_index: int
     synced_index: int
+    digest: int = 0  # Of the entry at `appended_index`.
 
 
 Message = Append | Status | ShortAppend | Ack | VoteRequest | Vote | TimeoutNow | TermAnnouncement

@@ -8,6 +8,8 @@ from topicring.protocol.raft_messages import Message, Stamp
 from topicring.protocol.raft_state import Position, SnapshotPoint
 from topicring.protocol.state_size import StateSize
 
+PollReply = tuple[int, int, float | None, int]
+
 
 class Envelope(msgspec.Struct, frozen=True, array_like=True, gc=False):
     group_id: GroupId
@@ -76,6 +78,10 @@ END_TRANSFER: Method[TransferPartRequest, None] = Method(18, TransferPartRequest
 # group time.
 POLL_VOTER: Method[tuple[GroupId, MemberId], tuple[int, int, float | None]] = Method(
     96, tuple[GroupId, MemberId], tuple[int, int, float | None], has_priority=True
+)
+# The same, and then the digest of that entry. Needs protocol version 7.
+POLL_VOTER_WITH_DIGEST: Method[tuple[GroupId, MemberId], PollReply] = Method(
+    120, tuple[GroupId, MemberId], PollReply
 )
 # A member answers this even during its own `IdCheck`.
 GET_VOTER_REPORT: Method[tuple[GroupId, MemberId], VoterReport] = Method(

@@ -116,6 +116,9 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     command: bytes = b""  # Opaque to consensus; empty in a no-op.
     members: tuple[Member, ...] | None = None  # Set if the configuration changes.
     settings: Settings | None = None  # Those of the new configuration; None for the defaults.
+    # raft/core/digests.py describes them. 0 is unknown, here and in every other digest field.
+    previous_digest: int = 0
+    digest: int = 0
 
 
 class Configuration(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -176,3 +179,4 @@ class SnapshotPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
     index: int
     term: int
     configuration: Configuration
+    digest: int = 0

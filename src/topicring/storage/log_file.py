@@ -98,8 +98,9 @@ class LogFile:
     ) -> "LogFile":
         """Start a file. It is valid after `add_entries` and `finish`."""
         log = cls(file_system.create_file(path), path)
-        log._add_record(_Kind.HEADER, msgspec.msgpack.encode(header))
-        log._set_header(header)
+        encoded_header = msgspec.msgpack.encode(header)
+        log._add_record(_Kind.HEADER, encoded_header)
+        log._set_header(header, encoded_header)
         for chunk in chunks:
             log._add_record(_Kind.CHUNK, chunk)
         log._chunks_end = log.length
@@ -206,10 +207,11 @@ class LogFile:
         for record in self._reread_records(_HEADER_OFFSET, stop):
             yield record.end - record.offset
 
-    def _set_header(self, header: LogHeader) -> None:
+    def _set_header(self, header: LogHeader, encoded_header: bytes | memoryview) -> None:
+        """`encoded_header` is as stored: another release encodes `header` with other fields."""
         self.header, self.last_index = header, header.point.index
         # It differs between files, whose old blocks a file system may expose after a power loss.
-        self._marker = xxhash.xxh3_64_digest(msgspec.msgpack.encode(header))
+        self._marker = xxhash.xxh3_64_digest(encoded_header)
         self._chunks_offset = self._chunks_end = self.length
 
     def _check_entries(self, entries: Sequence[Entry]) -> None:
@@ -256,7 +258,8 @@ class LogFile:
         for record in self._read_records(_HEADER_OFFSET, self.file_bytes):
             self.length = record.end
             if record.kind == _Kind.HEADER:
-                self._set_header(msgspec.msgpack.decode(record.decompress(), type=LogHeader))
+                encoded = record.decompress()
+                self._set_header(msgspec.msgpack.decode(encoded, type=LogHeader), encoded)
             elif record.kind == _Kind.CHUNK:
                 self._chunks_end = record.end
             else:

@@ -12,6 +12,7 @@ class Checker:
         self.is_enabled = True  # A test that exceeds the fault model turns it off.
         self.leaders = {}  # By term: (member id, incarnation).
         self.committed_terms = [0, 1]  # By index.
+        self._committed_entries = {}  # By index. A restored leader can reuse a position.
         self._entries = {}  # By (index, term): the entry and the term of its predecessor.
         self._checked_indices = defaultdict(int)  # By incarnation.
         self._reads = defaultdict(list)  # By incarnation: (request, commit index at its start).
@@ -20,6 +21,9 @@ class Checker:
         self._deferrable_positions = set()
         self._write_positions = set()  # (index, term)
         self._resumed_leaders = set()  # (member id, term)
+        # If set, a member without a group clock may take a restored leader's entries.
+        self.exempts_new_ids = False
+        self._new_ids = set()  # They have had no group clock at some time since the last resume.
         self._has_successor = {}  # By term, after the leader's last event.
 
     @property
@@ -30,6 +34,8 @@ class Checker:
         self._reads[server.local.incarnation].append((request, self.commit_index))
 
     def record_resume(self, server):
+        running = self._group.running
+        self._new_ids = {s.member_id for s in running if s.local.group_clock.offset is None}
         if server.node.leader is not None:
             self._resumed_leaders.add((server.member_id, server.local.term))
 
@@ -87,7 +93,11 @@ class Checker:
 
     def _check_log_matching(self, server):
         log = server.log
+        if server.local.group_clock.offset is None:
+            self._new_ids.add(server.member_id)
         for entry in log.take_new_entries():
+            if self.exempts_new_ids and server.member_id in self._new_ids:
+                continue  # `_check_commits` fails if it keeps them.
             if (server.member_id, entry.term) in self._resumed_leaders:
                 continue  # It reuses positions, but no other id may get those entries.
             value = entry, log.get_term(entry.index - 1)
@@ -100,6 +110,9 @@ class Checker:
             if index > self.commit_index:
                 self.committed_terms.append(log.get_term(index))
             assert self.committed_terms[index] == log.get_term(index), "committed entry replaced"
+            if index > log.base_index:
+                entry = log.get_entry(index)
+                assert self._committed_entries.setdefault(index, entry) == entry, "logs diverge"
         self._checked_indices[incarnation] = log.commit_index + 1
 
     def _check_leader(self, server):

@@ -560,6 +560,59 @@ class SmallSnapshotFuzzer(SnapshotFuzzer):
         return Group(3, seed % 3, seed, max_drift=MAX_CLOCK_DRIFT, is_multi_host=True)
 
 
+class QuorumSnapshotFuzzer(Fuzzer):
+    """One of 3, 4 or 5 voters forgets a write or a vote, and then meets only a bare quorum."""
+
+    def __init__(self, seed):
+        super().__init__(seed)
+        self._restored_server = self._faulty_servers.pop()
+        self.group.has_memory_snapshots = self.group.checker.exempts_new_ids = True
+
+    def _create_group(self, seed):
+        self._min_voter_count = 3 + seed % 3
+        options = {"max_drift": MAX_CLOCK_DRIFT, "is_multi_host": True}
+        return Group(self._min_voter_count, seed // 3 % 3, seed, **options)
+
+    def _do_repair(self):
+        """The base class always takes this action, so every seed has snapshots."""
+        super()._do_repair()
+        server, group = self._restored_server, self.group
+        is_ready = server.is_current and server.paused_until <= group.now
+        if is_ready and group.leader and self._rng.random() < 0.15:
+            group.heal_partitions()
+            if group.leader.paused_until <= group.now and self._rng.random() < 0.6:
+                group.leader.transfer_leadership(server.member_id)
+            group.run_for(2)
+            if server.is_current and server.is_idle and group.leader:
+                self._forget_promises(server)
+
+    def _forget_promises(self, server):
+        group, rng = self.group, self._rng
+        resume_process = server.take_memory_snapshot()
+        others = [other for other in group.running if other is not server]
+        met_count = min(len(server.local.get_voter_ids()) // 2, len(others))
+        others.sort(key=lambda other: (not other.is_leader, rng.random()))
+        met_servers = others[:met_count]
+        if not server.is_leader or rng.random() < 0.5:
+            group.isolate_members(*(other.id for other in met_servers))
+        self._run_with_requests(2 * MAX_TIME_GAP)
+        for other in met_servers:
+            if rng.random() < 0.7:
+                other.start()
+        group.heal_partitions()
+        group.isolate_members(server.id, *(other.id for other in met_servers))
+        resume_process()
+        group.counters["memory_snapshots"] += 1
+        self._run_with_requests(rng.uniform(0, MAX_TIME_GAP))
+
+    def _run_with_requests(self, duration):
+        for _ in range(6):
+            with contextlib.suppress(UnavailableError):
+                self._do_propose()
+            self._do_read()
+            self.group.run_for(duration / 6)
+
+
 class DiscardFuzzer(Fuzzer):
     """No member has room for a snapshot beside a copy that it may discard, and copies take long."""
 

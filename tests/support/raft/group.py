@@ -310,7 +310,7 @@ class Server:
             return
         if isinstance(message, ShortAppend):
             self._group.counters["fast_path_appends"] += 1
-            self._send_messages(self.node.handle_short_append(sender_id, message))
+            self._send_messages(self.node.handle_short_append(sender_id, message, self.now))
             self._finish_event()
         elif isinstance(message, Append) and self.node.try_append_fast_path(message, self.now):
             self._group.counters["fast_path_appends"] += 1

@@ -49,12 +49,24 @@ async def _resume_old_process(exchange, rng, workload, node):
     if (replica := node.replica) is not None:
         exchange.counters["fault.process_snapshot"] += 1
         snapshot = MemorySnapshot(exchange, node, rng.choice(CLOCK_MODES))
+        if await snapshot.continue_term():
+            exchange.counters["fault.snapshot_of_current_term"] += 1
         await asyncio.sleep(rng.uniform(18, 40))
+        _restart_followers(exchange, node, replica.identity.group_id)
         snapshot.restore()
         await exchange.wait_until(lambda: node.replica is not replica)
         await asyncio.sleep(5)
         node.host.synchronize_wall_clock()
     await workload.stop()
+
+
+def _restart_followers(exchange, restored, group_id):
+    """Their new processes know nothing of the rounds that `restored` is about to forget."""
+    rng = exchange.scheduler.create_rng("restarted followers")
+    for node in exchange.get_group_nodes(group_id):
+        if node is not restored and rng.random() < 0.5:
+            node.kill()
+            node.start()
 
 
 async def _restore_recent_disk(exchange, rng, workload):

@@ -21,18 +21,39 @@ class GroupClocks:
         self._tracker = tracker
         self._timer_duration = rules.add_drift(local.timing.max_lease_duration)
         self._ahead_ids: set[MemberId] = set()
+        # Of each member whose group clock is ahead: the next round, and the offset that it needs.
+        self._unconfirmed_offsets: dict[MemberId, tuple[int, float]] = {}
         self._voter_offset, self._voter_offset_expiry = 0.0, -math.inf
 
-    def check_group_time(self, follower: Progress, status: Status, now: float) -> None:
-        """Raise `IdExpiredError` if the leader's group clock is far behind those of two voters."""
+    def check_group_time(
+        self, follower: Progress, status: Status, next_round: int, now: float
+    ) -> bool:
+        """Return False if `follower` is far ahead: either it is fast, or this leader was restored.
+
+        Raises `IdExpiredError` if two voters are. A member that is ahead is set back once a voter
+        whose clock matches has confirmed a later round.
+        """
         clock, member_id = self._local.group_clock, follower.member.id
         lag = clock.measure_lag(status.group_time, now)
-        if lag > MAX_TIME_GAP and follower in self._tracker.voters:
-            self._ahead_ids.add(member_id)
+        if lag > 0 and status.group_time is not None:
+            # The delay of `status` can only raise this offset.
+            offset = status.group_time - status.monotonic_time - lag
+            if rules.needs_clock_witness(self._local.log.configuration, self._local.id, member_id):
+                self._unconfirmed_offsets.setdefault(member_id, (next_round, offset))
+            else:
+                follower.max_clock_offset = offset
+        if lag > MAX_TIME_GAP:
+            if follower in self._tracker.voters:
+                self._ahead_ids.add(member_id)
             if len(self._ahead_ids) >= CLOCK_SOURCE_COUNT:
                 clock.adopt_time(status.group_time, now)
-        elif self._ahead_ids:
-            self._ahead_ids.discard(member_id)
+            return False
+        self._ahead_ids.discard(member_id)
+        if self._unconfirmed_offsets and follower in (
+            self._tracker.electors or self._tracker.voters
+        ):
+            self._confirm_offsets(status.round)
+        return True
 
     def record_status(self, follower: Progress, status: Status, now: float) -> None:
         follower.clock.record_wall_time(status.wall_time, now)
@@ -62,6 +83,13 @@ class GroupClocks:
             self._voter_offset = statistics.median_high(voter.clock.wall_offset for voter in voters)
             self._voter_offset_expiry = now + _VOTER_OFFSET_LIFETIME
         return now + self._voter_offset
+
+    def _confirm_offsets(self, confirmed_round: int) -> None:
+        for member_id, (first_round, offset) in list(self._unconfirmed_offsets.items()):
+            if first_round <= confirmed_round:
+                del self._unconfirmed_offsets[member_id]
+                if (follower := self._tracker.followers.get(member_id)) is not None:
+                    follower.max_clock_offset = offset
 
     def _label_clocks(self, members: Sequence[Progress]) -> list[tuple[str, MemberClock]]:
         """Return each clock with the institution that it counts for."""

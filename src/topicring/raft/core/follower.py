@@ -4,9 +4,18 @@ import math
 
 from topicring.model.clocks import LeaseMode
 from topicring.model.ring import MemberId
-from topicring.protocol.raft_messages import Ack, Append, Grant, Rejection, ShortAppend, Status
+from topicring.protocol.raft_messages import (
+    Ack,
+    Append,
+    Grant,
+    Rejection,
+    RequiredEntry,
+    ShortAppend,
+    Status,
+)
 from topicring.protocol.raft_state import Entry, Position
 from topicring.raft.core import rules
+from topicring.raft.core.digests import are_digests_different
 from topicring.raft.core.errors import StateRollbackError
 from topicring.raft.core.local import LocalState
 
@@ -22,8 +31,6 @@ class Follower:
         self._match_index = local.log.commit_index
         self._leader_commit_index = 0
         self._round = 0
-        self._round_time = self._leader_time = -math.inf
-        self._contact_start = math.inf  # Appends have arrived without a gap since then.
         self._sequence = 0
         self._rejection: Rejection | None = None
         self._reported_synced_index = 0
@@ -45,6 +52,8 @@ class Follower:
         is_sync_awaited = self._may_hold_copy and append.sync_index > self._reported_synced_index
         if (
             not append.previous_index == self._match_index == log.last_index
+            or append.previous_term != log.last_term
+            or append.previous_digest != log.last_digest
             or (not entries and append.trim_index > log.base_index)
             or (is_sync_awaited and (append.needs_reply or not entries))
             or append.is_low_latency is not local.is_low_latency
@@ -56,6 +65,7 @@ class Follower:
             or append.commit_index > log.last_index
             or self.needs_snapshot
             or lease.is_urgent(now)
+            or not self._follow_clock(append, now)
         ):
             return False
         if now - local.leader_heard_at > local.timing.heartbeat_interval:
@@ -65,7 +75,7 @@ class Follower:
         log.commit_index = append.commit_index
         if append.acknowledged_index > local.acknowledged_index:
             local.acknowledged_index = append.acknowledged_index
-        self._record_round(append, now)
+        self._record_round(append)
         if entries:
             log.append(entries)
             self._match_index = log.last_index
@@ -75,12 +85,14 @@ class Follower:
             lease.add_grant(append.grant, self._match_index)
         return True
 
-    def handle_short_append(self, leader_id: MemberId, append: ShortAppend) -> None:
+    def handle_short_append(self, leader_id: MemberId, append: ShortAppend, now: float) -> None:
         local, log = self._local, self._local.log
         if not (
-            leader_id == local.leader_id  # It has no clock reading, so a heartbeat must precede it.
+            leader_id == local.leader_id
             and append.term == log.last_term
             and append.entries[0].index - 1 == self._match_index == log.last_index
+            and not are_digests_different(append.entries[0].previous_digest, log.last_digest)
+            and local.group_clock.matches_time(append.group_time, now)
         ):
             return
         log.append(append.entries)
@@ -100,8 +112,8 @@ class Follower:
     def handle_heartbeat(self, leader_id: MemberId, append: Append, now: float) -> bool:
         """Process the part of `append` that does not touch the log. Return whether the rest counts.
 
-        A leader that has resumed from a memory snapshot reuses indices of its own term. It gets
-        only a status, from which it learns that.
+        A leader whose group clock is far behind may have resumed from a memory snapshot. It gets
+        only a status, which confirms no round of it.
         """
         local = self._local
         if self._leader_id is not None:
@@ -112,16 +124,16 @@ class Follower:
         local.leader_heard_at = now
         local.set_low_latency(append.is_low_latency)
         local.impairment = append.impairment
-        if append.round >= self._round:
-            self._record_round(append, now)
         if append.needs_reply:
             awaits_sync = (
                 append.entries and self._may_hold_copy and append.sync_index > append.previous_index
             )
             delay = local.timing.acknowledgement_delay if awaits_sync else 0.0
             self.reply_deadline = min(self.reply_deadline, now + delay)
-        if not local.group_clock.matches_time(append.group_time, now):
+        if not self._follow_clock(append, now):
             return False
+        if append.round >= self._round:
+            self._record_round(append)
         local.leader_id = leader_id
         return True
 
@@ -131,8 +143,10 @@ class Follower:
             append.reported_index > local.promised_position[1]
         ):
             raise StateRollbackError((append.term, append.reported_index))
-        if append.term > log.last_term:
-            self._check_committed_entries(append)
+        if (index := self._find_conflict(append)) is not None:
+            self._check_conflict(append, index)
+            self.reply_deadline = now
+            return
         if log.has_entry(append.previous_index, append.previous_term):
             self._append_entries(append.entries)
             matched_index = append.previous_index + len(append.entries)
@@ -179,6 +193,11 @@ class Follower:
             return False
         if log.get_term(previous_index) != previous_term:
             return False
+        if log.has_other_digest(previous_index, previous_term, entries[0].previous_digest):
+            raise StateRollbackError((previous_term, previous_index))
+        for entry in entries:
+            if log.has_other_digest(entry.index, entry.term, entry.digest):
+                raise StateRollbackError((entry.term, entry.index))
         self._append_entries(entries)
         self._match_index = max(self._match_index, entries[-1].index)
         log.commit_index = entries[-1].index
@@ -241,6 +260,7 @@ class Follower:
             is_lagging=local.is_lagging,
             write_age=local.observe_write_age(now),
             group_time=local.group_clock.read_time(now),
+            required_entry=self._build_required_entry(),
         )
         self._rejection = None
         return status
@@ -252,31 +272,57 @@ class Follower:
         local, index = self._local, self._match_index
         self._sequence += 1
         self._reported_synced_index = min(index, local.log.synced_index)
-        ack = Ack(local.term, local.incarnation, self._sequence, index, self._reported_synced_index)
+        fields = self._sequence, index, self._reported_synced_index, local.log.get_digest(index)
+        ack = Ack(local.term, local.incarnation, *fields)
         local.outbox.append((leader_id, ack, False))
 
-    def _record_round(self, append: Append, now: float) -> None:
-        """Whoever confirms a round knows the deadlines that were fixed up to it."""
-        local, timing = self._local, self._local.timing
-        leader_time = append.group_time or 0.0
-        # A leader's group clock goes back only if it has resumed from a memory snapshot.
-        if now - self._round_time > timing.member_timeout or leader_time < self._leader_time:
-            self._contact_start = now
-        self._round_time, self._leader_time = now, leader_time
-        # No restored leader lasts this long, and no burst of delayed appends does.
-        is_timely = now - self._contact_start > 2 * timing.lease_duration
-        local.group_clock.adopt_time(append.group_time, now, is_timely)
-        self._round = append.round
-        local.highest_deadline = append.highest_deadline
-        local.set_voter_time(append.voter_time)
+    def _build_required_entry(self) -> RequiredEntry:
+        log = self._local.log
+        index = log.last_index if log.last_term == self._local.term else self.get_committed_index()
+        recoveries = log.configuration.settings.recoveries
+        recovery_id = recoveries[-1].id if recoveries else 0
+        return RequiredEntry(index, log.get_term(index), log.get_digest(index), recovery_id)
 
-    def _check_committed_entries(self, append: Append) -> None:
-        """A voter that resumed from a memory snapshot may have elected a leader without them."""
-        log, positions = self._local.log, [(entry.term, entry.index) for entry in append.entries]
-        committed_index = self.get_committed_index()
-        for term, index in [(append.previous_term, append.previous_index), *positions]:
-            if log.base_index <= index <= committed_index and log.get_term(index) != term:
-                raise StateRollbackError((log.get_term(index), index))
+    def _follow_clock(self, append: Append, now: float) -> bool:
+        """Return whether the group clock then matches the leader's. Raises `IdExpiredError`."""
+        clock = self._local.group_clock
+        if append.max_clock_offset is not None and append.group_time is not None:
+            clock.limit_offset(append.max_clock_offset, append.group_time, now)
+        clock.adopt_time(append.group_time, now)
+        return clock.matches_time(append.group_time, now)
+
+    def _record_round(self, append: Append) -> None:
+        """Whoever confirms a round knows the deadlines that were fixed up to it."""
+        self._round = append.round
+        self._local.highest_deadline = append.highest_deadline
+        self._local.set_voter_time(append.voter_time)
+
+    def _find_conflict(self, append: Append) -> int | None:
+        """Return the first index at which `append` shows that one side was rolled back."""
+        log, committed_index = self._local.log, self.get_committed_index()
+        previous = append.previous_index, append.previous_term, append.previous_digest
+        if rules.is_entry_conflicting(log, committed_index, *previous):
+            return append.previous_index
+        for entry in append.entries:
+            if entry.index > log.last_index:
+                break
+            if rules.is_entry_conflicting(
+                log, committed_index, entry.index, entry.term, entry.digest
+            ):
+                return entry.index
+        return None
+
+    def _check_conflict(self, append: Append, index: int) -> None:
+        """Raise `StateRollbackError` if this copy has to give way. It is never truncated.
+
+        Its entry at `index` may be acknowledged. So it stays, and the next status ends the leader,
+        unless a later term has come at least as far without that entry.
+        """
+        term = self._local.log.get_term(index)
+        is_committed = index <= self.get_committed_index()
+        leader_index = append.acknowledged_index if is_committed else append.commit_index
+        if term != append.term and leader_index >= index:
+            raise StateRollbackError((term, index))
 
     def _append_entries(self, entries: tuple[Entry, ...]) -> None:
         log = self._local.log

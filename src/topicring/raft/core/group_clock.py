@@ -7,9 +7,13 @@ group clock is over MAX_TIME_GAP behind those of two others expires before a quo
 
 - A candidate compares the pre-votes, and a leader the voters' statuses.
 - A voter compares a vote request, and a follower an append. Their senders have done the former.
-- A follower takes no entries from an append that is as far behind.
+- A follower takes no entries from an append that is as far behind, and confirms no round of it.
+- A leader does not count a member that is as far ahead, not even as reachable.
 - A poll counts no reply whose clock differs by that much.
 - Among 3 voters, one other clock suffices in an election, unless the third voter answers too.
+
+A clock that is ahead is the only evidence of a member that lacks the forgotten entries too. So it
+goes back only once two clocks agree: in a pre-vote, or by `GroupClocks.check_group_time`.
 
 A delayed message only makes its sender seem further behind, and a wall clock's step changes no
 group clock, so neither expires an id here. formal/resumes.pml checks these rules.
@@ -34,6 +38,11 @@ class GroupClock:
 
     def matches_time(self, other_time: float | None, now: float) -> bool:
         return abs(self.measure_lag(other_time, now)) <= MAX_TIME_GAP
+
+    def limit_offset(self, max_offset: float, leader_time: float, now: float) -> None:
+        """Set this clock back to `max_offset`, but not behind `leader_time`."""
+        if self.offset is not None:
+            self.offset = min(self.offset, max(max_offset, leader_time - now))
 
     def adopt_time(self, confirmed_time: float | None, now: float, is_timely: bool = False) -> None:
         """Follow a time that two members have reached. Only a timely one sets this clock back."""

@@ -8,10 +8,11 @@ from topicring.model.clocks import CLOCK_QUORUM, LeaseMode
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import COPY_COUNT, Member, MemberId
 from topicring.protocol.raft_messages import Ack, Status, TimeoutNow
-from topicring.protocol.raft_state import Configuration, Entry
+from topicring.protocol.raft_state import Configuration
 from topicring.raft.core import rules
 from topicring.raft.core.campaign import Campaign
 from topicring.raft.core.clocks import GroupClocks
+from topicring.raft.core.digests import build_entry
 from topicring.raft.core.errors import NotLeaderError, StateRollbackError
 from topicring.raft.core.grants import GrantIssuer
 from topicring.raft.core.health import HealthEvaluator
@@ -181,12 +182,15 @@ class Leader:
 
     def handle_status(self, member_id: MemberId, status: Status, now: float) -> bool:
         """Return whether `advance` has to follow before the deadline."""
-        if status.round > self._sender.round:
-            raise StateRollbackError((status.term, status.appended_index))
+        self._check_rollback(status)
         follower = self.tracker.followers.get(member_id)
-        if follower is None or not rules.is_status_current(status, follower):
+        if (
+            follower is None
+            # It comes first, because a new process that confirms no round is never current.
+            or not self.clocks.check_group_time(follower, status, self._sender.round + 1, now)
+            or not rules.is_status_current(status, follower)
+        ):
             return False
-        self.clocks.check_group_time(follower, status, now)
         if status.incarnation != follower.incarnation:
             self._adopt_incarnation(follower, status, now)
         report, previous_report = status.reported_impairment, follower.monitor.reported_impairment
@@ -220,6 +224,9 @@ class Leader:
 
     def handle_ack(self, member_id: MemberId, ack: Ack, now: float) -> bool:
         """Like `handle_status`. Only a status can introduce another incarnation."""
+        log, index = self._local.log, ack.appended_index
+        if index > log.last_index or log.has_other_digest(index, ack.term, ack.digest):
+            raise StateRollbackError((ack.term, index))
         follower = self.tracker.followers.get(member_id)
         if (
             follower is None
@@ -266,11 +273,29 @@ class Leader:
         if self.successor_id is not None:
             self._advance_transfer(self.successor_id, now)
 
+    def _check_rollback(self, status: Status) -> None:
+        """Raise `StateRollbackError` if `status` reports what this leader has forgotten.
+
+        The error's position becomes a tombstone, so it must be that of an entry that exists.
+        """
+        local, entry = self._local, status.required_entry
+        if (
+            status.round > self._sender.round
+            or status.appended_index > local.log.last_index
+            or (
+                entry is not None
+                and rules.lacks_required_entry(local.log, entry)
+                # Otherwise the follower gives way: `Follower._check_conflict`.
+                and (entry.term == local.term or local.acknowledged_index < entry.index)
+            )
+        ):
+            raise StateRollbackError(
+                (entry.term, entry.index) if entry else (status.term, status.appended_index)
+            )
+
     def _record_indices(self, follower: Progress, reply: Ack | Status, now: float) -> bool:
         """Return whether `reply` reports a new sync."""
         index, last_index = reply.appended_index, self._local.log.last_index
-        if index > last_index:
-            raise StateRollbackError((reply.term, index))
         if has_synced := reply.synced_index > follower.synced_index:
             follower.synced_at = now
         follower.record_indices(reply, now)
@@ -339,8 +364,8 @@ class Leader:
         log = self._local.log
         # Concurrent appends share their fsyncs.
         is_only_append = self.durable_index == self._broadcast_index
-        change = (configuration.members, configuration.settings) if configuration else (None, None)
-        log.append([Entry(log.last_index + 1, self._local.term, command, *change)])
+        term = self._local.term
+        log.append([build_entry(log.last_index + 1, term, command, configuration, log.last_digest)])
         is_first = log.last_index == self._broadcast_index + 1
         self._notifications.record_entry(log.last_index, is_routine, is_first, now)
         self._syncs.record_entry(log.last_index, is_routine and is_only_append, now)

@@ -10,10 +10,25 @@ from topicring.protocol.raft_state import (
     Settings,
     SnapshotPoint,
 )
+from topicring.raft.core.digests import are_digests_different
 from topicring.raft.core.errors import InvariantError
 
 _ENTRY_OVERHEAD_BYTES = 128
 _MEMBER_BYTES = 96
+
+
+def check_succession(entry: Entry, index: int, term: int, digest: int) -> None:
+    """Raise `InvariantError` unless `entry` follows the entry with `index`, `term` and `digest`."""
+    if (
+        entry.index != index + 1
+        # No release without digests has checked the order of terms, and their logs must open.
+        or (entry.term < term and entry.digest)
+        or are_digests_different(entry.previous_digest, digest)
+    ):
+        raise InvariantError(
+            f"the entry with (term, index) ({entry.term}, {entry.index}) and previous_digest "
+            f"{entry.previous_digest:x} does not follow ({term}, {index}) with digest {digest:x}"
+        )
 
 
 class EntryLog:
@@ -28,6 +43,7 @@ class EntryLog:
         self.base_index = base.index
         self.last_index = base.index
         self.last_term = base.term
+        self.last_digest = self._base_digest = base.digest
         self.command_position = base.term, base.index  # No later entry has a command.
         self.commit_index = base.index
         self.synced_index = base.index
@@ -88,9 +104,12 @@ class EntryLog:
     def get_term(self, index: int) -> int:
         return self._base_term if index == self.base_index else self.get_entry(index).term
 
+    def get_digest(self, index: int) -> int:
+        return self._base_digest if index == self.base_index else self.get_entry(index).digest
+
     def get_point(self, index: int) -> SnapshotPoint:
         configuration = self._configurations[self._find_configuration(index)]
-        return SnapshotPoint(index, self.get_term(index), configuration)
+        return SnapshotPoint(index, self.get_term(index), configuration, self.get_digest(index))
 
     def get_batch(self, previous_index: int, max_bytes: int) -> tuple[Entry, ...]:
         """Return the entries after `previous_index` that fit in `max_bytes`; at least one."""
@@ -122,13 +141,23 @@ class EntryLog:
             return index == self.last_index and term == self.last_term
         return self.get_term(index) == term
 
+    def has_other_digest(self, index: int, term: int, digest: int) -> bool:
+        """Return whether this log has the position, but differs at it or before it."""
+        return (
+            self.base_index <= index <= self.last_index
+            and are_digests_different(self.get_digest(index), digest)
+            and self.get_term(index) == term
+        )
+
+    def has_other_term(self, index: int, term: int) -> bool:
+        return self.base_index <= index <= self.last_index and self.get_term(index) != term
+
     def append(self, entries: Sequence[Entry]) -> None:
         """Add `entries`, which replace all from `entries[0].index` on."""
         if entries[0].index <= self.last_index:
             self._truncate(entries[0].index - 1)
         for entry in entries:
-            if entry.index != self.last_index + 1:
-                raise InvariantError(f"entry {entry.index} does not follow {self.last_index}")
+            check_succession(entry, self.last_index, self.last_term, self.last_digest)
             size = _ENTRY_OVERHEAD_BYTES + len(entry.command)
             if entry.command and not entry.command.startswith(ANNOTATION_PREFIX):
                 self.command_position = entry.term, entry.index
@@ -141,6 +170,7 @@ class EntryLog:
             self._entries.append(entry)
             self._offsets.append(self._offsets[-1] + size)
             self.last_index, self.last_term = entry.index, entry.term
+            self.last_digest = entry.digest
 
     def trim(self, index: int) -> None:
         """Free the entries up to `index`, as far as they are committed and synced."""
@@ -148,7 +178,7 @@ class EntryLog:
         count = index - self.base_index
         if count <= 0:
             return
-        self._base_term = self.get_term(index)
+        self._base_term, self._base_digest = self.get_term(index), self.get_digest(index)
         self.base_index = index
         del self._entries[:count]
         del self._offsets[:count]
@@ -187,7 +217,8 @@ class EntryLog:
         del self._configurations[self._find_configuration(last_index) + 1 :]
         self.configuration = self._configurations[-1]
         self.last_index = last_index
-        self.command_position = min(self.command_position, (self.get_term(last_index), last_index))
+        self.last_term, self.last_digest = self.get_term(last_index), self.get_digest(last_index)
+        self.command_position = min(self.command_position, self.last_position)
         self.synced_index = min(self.synced_index, last_index)
         self._written_index = min(self._written_index, last_index)
         self._reported_index = min(self._reported_index, last_index)

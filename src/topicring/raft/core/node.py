@@ -70,12 +70,12 @@ class Node:
         return is_handled
 
     def handle_short_append(
-        self, sender_id: MemberId, append: ShortAppend
+        self, sender_id: MemberId, append: ShortAppend, now: float
     ) -> list[OutgoingMessage]:
         """Return the messages to send. A write may be due, but no `advance` has to follow."""
         local = self.local
         if append.term == local.term and not self.is_installing:
-            self.follower.handle_short_append(sender_id, append)
+            self.follower.handle_short_append(sender_id, append, now)
         messages, local.outbox = local.outbox, []
         return messages
 

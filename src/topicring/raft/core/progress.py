@@ -74,8 +74,9 @@ class Progress:
         "appended_index", "can_hold_lease", "clock", "confirmed_request", "earlier_synced_index",
         "grant", "heard_at", "heartbeat_round", "heartbeat_time", "incarnation",
         "incarnation_round", "is_closed", "is_urgent", "last_request", "lease", "leased_request",
-        "member", "monitor", "needs_heartbeat", "pending_requests", "read_rate", "round",
-        "selected_index", "sequence", "stream", "sync_index", "synced_at", "synced_index", "window",
+        "max_clock_offset", "member", "monitor", "needs_heartbeat", "pending_requests", "read_rate",
+        "round", "selected_index", "sequence", "stream", "sync_index", "synced_at", "synced_index",
+        "window",
     )  # fmt: skip
 
     def __init__(self, member: Member, next_index: int, lease: LeaseBound, now: float) -> None:
@@ -84,6 +85,7 @@ class Progress:
         self.heard_at = now
         self.read_rate = 0.0
         self.lease = lease
+        self.max_clock_offset: float | None = None  # For the next append.
 
         self.stream = AppendStream(next_index, next_index - 1)
         self.window = SendWindow(_SEND_QUEUE_DURATION, INITIAL_WINDOW_BYTES)

@@ -15,7 +15,7 @@ from topicring.model.ring import (
     MemberId,
     PeerInfo,
 )
-from topicring.protocol.raft_messages import Status, Vote, VoteRequest
+from topicring.protocol.raft_messages import RequiredEntry, Status, Vote, VoteRequest
 from topicring.protocol.raft_state import (
     Configuration,
     DiskTrust,
@@ -292,6 +292,46 @@ def get_vacated_ids(
 def get_recovered_index(electors: Iterable[Progress]) -> int:
     """The recovery entry commits only on every elector with a copy: one of them is intact."""
     return min(elector.synced_index for elector in electors)
+
+
+# Rollbacks. digests.py and group_clock.py describe the evidence.
+
+
+def lacks_required_entry(log: EntryLog, entry: RequiredEntry) -> bool:
+    """Return whether a leader's `log` lacks `entry`, and no recovery election explains that."""
+    recoveries = log.configuration.settings.recoveries
+    earlier_ids = [recovery.id for recovery in recoveries if recovery.index <= entry.index]
+    if entry.recovery_id != (earlier_ids[-1] if earlier_ids else 0):
+        return False  # The logs have forked, and may each have had a leader of one term.
+    if log.has_other_digest(entry.index, entry.term, entry.digest):
+        return True
+    # A later recovery may have started from a log without a committed entry.
+    return len(earlier_ids) == len(recoveries) and (
+        entry.index > log.last_index or log.has_other_term(entry.index, entry.term)
+    )
+
+
+def is_entry_conflicting(
+    log: EntryLog, committed_index: int, index: int, term: int, digest: int
+) -> bool:
+    """Return whether a follower's `log` differs from its leader's entry as only a rollback can.
+
+    Raft replaces an uncommitted entry of another term, and no other.
+    """
+    return log.has_other_digest(index, term, digest) or (
+        index <= committed_index and log.has_other_term(index, term)
+    )
+
+
+def needs_clock_witness(
+    configuration: Configuration, leader_id: MemberId, ahead_id: MemberId
+) -> bool:
+    """Return whether a leader needs another voter's word to set the clock of `ahead_id` back.
+
+    Without such a voter, the two have taken part in every commit and election, so the log and the
+    term of `ahead_id` prove that the leader has forgotten none.
+    """
+    return any(voter_id not in (leader_id, ahead_id) for voter_id in configuration.get_voter_ids())
 
 
 # Forks. forks.py describes them.

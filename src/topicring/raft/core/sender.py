@@ -25,6 +25,7 @@ class _Batch(msgspec.Struct, frozen=True, gc=False):
 
     previous_index: int = 0
     previous_term: int = 0
+    previous_digest: int = 0
     entries: tuple[Entry, ...] = ()
     byte_count: int = 0
     is_bulk: bool = False
@@ -78,7 +79,9 @@ class AppendSender:
             return followers
         last_index, commit_index = log.last_index, log.commit_index
         fields = local.term, batch.entries, commit_index, local.acknowledged_index
-        appends = ShortAppend(*fields, False), ShortAppend(*fields, True)
+        appends = [
+            ShortAppend(*fields, needs_sync, self.group_time) for needs_sync in (False, True)
+        ]
         remaining = {}
         for member_id, follower in followers.items():
             stream, is_selected = follower.stream, follower.selected_index == last_index
@@ -113,7 +116,7 @@ class AppendSender:
     def send_heartbeat(self, follower: Progress, needs_reply: bool) -> None:
         log = self._local.log
         previous_index = max(follower.stream.next_index - 1, log.base_index)
-        batch = _Batch(previous_index, log.get_term(previous_index))
+        batch = _Batch(previous_index, log.get_term(previous_index), log.get_digest(previous_index))
         if follower.stream.bulk_index > follower.appended_index:
             # The heartbeat may overtake bulk appends, so the check for a loss follows them.
             if needs_reply:
@@ -143,6 +146,7 @@ class AppendSender:
             self._batch = _Batch(
                 previous_index,
                 log.get_term(previous_index),
+                log.get_digest(previous_index),
                 entries,
                 log.count_bytes(previous_index, entries[-1].index),
                 is_bulk=log.count_bytes(previous_index, log.last_index) >= _MIN_BULK_BYTES,
@@ -173,7 +177,10 @@ class AppendSender:
             grant=follower.grant,
             reported_index=max(follower.synced_index, follower.earlier_synced_index),
             group_time=self.group_time,
+            previous_digest=batch.previous_digest,
+            max_clock_offset=follower.max_clock_offset,
         )
+        follower.max_clock_offset = None  # If this append is lost, the next status sets it again.
         stream = follower.stream
         stream.next_index += len(batch.entries)
         stream.sent_commit_index = log.commit_index

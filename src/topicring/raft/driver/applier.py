@@ -9,7 +9,7 @@ from topicring.model.errors import OutcomeUnknownError
 from topicring.protocol.compression import get_decompressed_size
 from topicring.protocol.raft_state import SnapshotPoint
 from topicring.raft.core.leader import Leader
-from topicring.raft.core.log import EntryLog
+from topicring.raft.core.log import EntryLog, check_succession
 from topicring.raft.driver.machine import StateCapture, StateMachine
 from topicring.storage.disk import Disk, Snapshot
 from topicring.transport.calls import fail_future
@@ -51,6 +51,7 @@ class Applier:
         self.machine = machine
         self._log = log
         self.applied_index = self._tracked_index = point.index
+        self._applied_term, self._applied_digest = point.term, point.digest
         self.configuration = point.configuration
         self.replay_cost = 0  # Of the entries applied since the last snapshot on disk.
         self._unapplied: deque[_Proposal] = deque()
@@ -80,8 +81,10 @@ class Applier:
         cost_limit = self.replay_cost + _MAX_COST_PER_BATCH
         while self.applied_index < self._log.commit_index and self.replay_cost < cost_limit:
             entry = self._log.get_entry(self.applied_index + 1)
+            check_succession(entry, self.applied_index, self._applied_term, self._applied_digest)
             result = self.machine.apply_entry(entry)
             self.applied_index = entry.index
+            self._applied_term, self._applied_digest = entry.term, entry.digest
             self.replay_cost += _ENTRY_COST + get_decompressed_size(entry.command)
             if entry.members is not None:
                 self.configuration = self._log.get_point(entry.index).configuration
@@ -112,5 +115,6 @@ class Applier:
     def install_state(self, point: SnapshotPoint, state: object) -> None:
         self.machine.install_state(state)
         self.applied_index = point.index
+        self._applied_term, self._applied_digest = point.term, point.digest
         self.configuration = point.configuration
         self.replay_cost = 0

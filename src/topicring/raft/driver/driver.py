@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import MemberId, PeerInfo
 from topicring.protocol.raft_messages import Append, Message, ShortAppend
-from topicring.protocol.raft_methods import Envelope, VoterReport
+from topicring.protocol.raft_methods import Envelope, PollReply, VoterReport
 from topicring.protocol.raft_state import DiskTrust
 from topicring.raft.core.errors import IdExpiredError
 from topicring.raft.core.forks import ForkGuard, ForkLostError, RivalForkError
@@ -234,11 +234,13 @@ class Driver:
         self._schedule_flush()
         await self._snapshots.wait_for_checkpoint(number)
 
-    def handle_poll(self) -> tuple[int, int, float | None]:
+    def handle_poll(self) -> PollReply:
         now = self._runtime.get_time()
         if not self._check_id(now):
             raise UnavailableError(UNCONFIRMED_ID)
-        return *self._local.promised_position, self._local.group_clock.read_time(now)
+        position = self._local.promised_position
+        digest = self._log.last_digest if position == self._log.last_position else 0
+        return *position, self._local.group_clock.read_time(now), digest
 
     def build_report(self) -> VoterReport:
         local, now = self._local, self._runtime.get_time()
@@ -302,7 +304,7 @@ class Driver:
         return None
 
     def _handle_short_append(self, sender_id: MemberId, append: ShortAppend, now: float) -> None:
-        messages = self._node.handle_short_append(sender_id, append)
+        messages = self._node.handle_short_append(sender_id, append, now)
         self._applier.track_new_entries()
         if messages:
             self._messenger.send_messages(messages)

@@ -9,10 +9,13 @@ import asyncio
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from typing import Any
 
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import MemberId
-from topicring.protocol.raft_methods import POLL_VOTER
+from topicring.model.versions import PROTOCOL_VERSION_7
+from topicring.protocol.method import Method
+from topicring.protocol.raft_methods import POLL_VOTER, POLL_VOTER_WITH_DIGEST, PollReply
 from topicring.protocol.raft_state import Configuration
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
@@ -30,7 +33,7 @@ HEDGE_FACTOR = 1.25
 HEDGE_MARGIN = 0.005
 _NO_MAJORITY = "no majority of the group's voters answers the replica"
 
-_Reply = tuple[int, int, float | None]
+_Reply = PollReply | tuple[int, int, float | None]
 
 
 @dataclass(slots=True, eq=False)
@@ -38,6 +41,7 @@ class _Poll:
     waiters: list[asyncio.Future[None]]
     started_at: float
     positions: dict[MemberId, tuple[int, int]] = field(default_factory=dict)
+    digests: dict[MemberId, int] = field(default_factory=dict)  # Of the entries at `positions`.
     unasked_ids: list[MemberId] = field(default_factory=list)
     pending_count: int = 0
     is_ranking: bool = False
@@ -133,9 +137,11 @@ class VoterPoller:
         for voter_id in voter_ids:
             if (peer := messenger.get_peer(voter_id)) is not None:
                 poll.pending_count += 1
+                has_digest = peer.version >= PROTOCOL_VERSION_7
+                method: Method[Any, Any] = POLL_VOTER_WITH_DIGEST if has_digest else POLL_VOTER
                 messenger.endpoint.start_call(
                     peer,
-                    POLL_VOTER,
+                    method,
                     (messenger.identity.group_id, voter_id),
                     POLL_TIMEOUT,
                     self._handle_result,
@@ -166,6 +172,8 @@ class VoterPoller:
             self._local.group_clock.matches_time(result[2], self._runtime.get_time())
         ):
             poll.positions[voter_id] = result[:2]
+            if len(result) == 4:
+                poll.digests[voter_id] = result[3]
         elif poll.unasked_ids:
             self._ask_other_voters(poll)
         self._advance_poll(poll)
@@ -194,7 +202,14 @@ class VoterPoller:
         )
 
     def _try_finish_poll(self, poll: _Poll) -> bool:
-        if not rules.has_committed_entries(self._local.log, poll.positions):
+        log = self._local.log
+        # A leader that was rolled back may have filled the same position with another entry.
+        positions = {
+            voter_id: (term, index)
+            for voter_id, (term, index) in poll.positions.items()
+            if not log.has_other_digest(index, term, poll.digests.get(voter_id, 0))
+        }
+        if not rules.has_committed_entries(log, positions):
             return False
         # It also began after the reads of the earlier polls had arrived.
         for finished in self.polls[: self.polls.index(poll) + 1]:

@@ -12,9 +12,11 @@ from topicring.protocol.raft_methods import (
     FETCH_TRANSFER_PART,
     GET_VOTER_REPORT,
     POLL_VOTER,
+    POLL_VOTER_WITH_DIGEST,
     SEND_BULK_MESSAGE,
     SEND_MESSAGE,
     Envelope,
+    PollReply,
     SourceReply,
     SourceRequest,
     TransferPartRequest,
@@ -41,7 +43,7 @@ class LogReceiver(Protocol):
 
     def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None: ...
 
-    def handle_poll(self) -> tuple[int, int, float | None]: ...
+    def handle_poll(self) -> PollReply: ...
 
     def build_report(self) -> VoterReport: ...
 
@@ -70,7 +72,10 @@ class LogRouter:
         )
         endpoint.register(FETCH_ENTRIES, self._route_entry_request)
         endpoint.register(END_TRANSFER, self._route_end_of_transfer)
-        endpoint.register(POLL_VOTER, lambda ids, _: self._get_receiver(*ids).handle_poll())
+        endpoint.register(POLL_VOTER, lambda ids, _: self._get_receiver(*ids).handle_poll()[:3])
+        endpoint.register(
+            POLL_VOTER_WITH_DIGEST, lambda ids, _: self._get_receiver(*ids).handle_poll()
+        )
         endpoint.register(GET_VOTER_REPORT, lambda ids, _: self._get_receiver(*ids).build_report())
 
     def add_route(self, identity: Identity, receiver: LogReceiver) -> None:

@@ -6,12 +6,15 @@ from tests.support.raft.fuzzer import (
     ConfirmationFuzzer,
     DiscardFuzzer,
     Fuzzer,
+    QuorumSnapshotFuzzer,
     RotatingFuzzer,
     SmallSnapshotFuzzer,
     SnapshotFuzzer,
     StreamFuzzer,
     run_seeds,
 )
+from topicring.raft.core import rules
+from topicring.raft.core.campaign import Campaign
 
 
 def run_live_seeds(seeds, fuzzer_class=Fuzzer):
@@ -72,3 +75,20 @@ def test_group_is_safe_while_a_voter_resumes_from_memory_snapshots():
 
 def test_group_of_three_is_safe_while_a_voter_resumes_from_memory_snapshots():
     assert run_live_seeds(range(16), SmallSnapshotFuzzer)["expired_ids"] > 0
+
+
+def test_bare_quorum_notices_a_voter_that_has_forgotten_a_write_or_a_vote():
+    assert run_live_seeds(range(30), QuorumSnapshotFuzzer)["memory_snapshots"] > 15
+
+
+@pytest.mark.parametrize(
+    ("owner", "rule", "violation"),
+    [
+        (rules, "needs_clock_witness", "mismatch|stale"),
+        (Campaign, "_lacks_clock_witness", "two leaders"),
+    ],
+)
+def test_fuzzer_finds_a_violation_without_a_clock_witness(owner, rule, violation, monkeypatch):
+    monkeypatch.setattr(owner, rule, lambda *_: False)
+    with pytest.raises(AssertionError, match=violation):
+        run_seeds(range(0, 300, 3), QuorumSnapshotFuzzer)  # Seeds with 3 voters.

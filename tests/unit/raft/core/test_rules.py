@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 
 from tests.unit.raft.core import test_deadlines as deadlines
+from tests.unit.raft.core import test_digests as digests
 from tests.unit.raft.core import test_discarded_copies as discarded_copies
 from tests.unit.raft.core import test_elections as elections
 from tests.unit.raft.core import test_forks as forks
@@ -24,6 +25,16 @@ def allow_all(*_):
 
 MUTATIONS = {
     "add_drift": (lambda duration: duration, leases.test_lease_wait_allows_for_clock_drift),
+    "lacks_required_entry": (
+        lambda *_: False,
+        partial(digests.test_restored_leader_gives_way_to_restarted_followers, 3, 0, 1, False),
+    ),
+    "is_entry_conflicting": (
+        lambda *_: False,
+        partial(
+            digests.test_follower_takes_nothing_from_a_leader_that_has_reused_a_position, False
+        ),
+    ),
     "get_old_voter_ids": (
         lambda *_: (),
         membership.test_old_and_new_voters_cannot_commit_separately,

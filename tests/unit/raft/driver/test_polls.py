@@ -6,14 +6,16 @@ import pytest
 from tests.support.raft.cluster import run_in_simulation
 from tests.support.simulation.network import Partition
 from topicring.model.errors import UnavailableError
-from topicring.protocol.raft_methods import POLL_VOTER
+from topicring.protocol.raft_methods import POLL_VOTER_WITH_DIGEST
 
 
 async def record_polled_names(server, awaitable):
     endpoint = server.endpoint
     with mock.patch.object(endpoint, "start_call", wraps=endpoint.start_call) as start_call:
         await awaitable
-    return [call.args[0].name for call in start_call.mock_calls if POLL_VOTER in call.args]
+    return [
+        call.args[0].name for call in start_call.mock_calls if POLL_VOTER_WITH_DIGEST in call.args
+    ]
 
 
 @run_in_simulation

@@ -1,0 +1,106 @@
+"""A member whose group clock is ahead of its leader's: it is fast, or the leader was restored."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.raft.group import Group
+from topicring.raft.core.group_clock import MAX_TIME_GAP
+
+
+def start_group(voter_count, learner_count=0):
+    options = {"get_institution": lambda _: "one", "is_multi_host": True}
+    group = Group(voter_count, learner_count, **options).start()
+    group.run_for(10)
+    return group
+
+
+def measure_lead(server, leader):
+    own_time = server.local.group_clock.read_time(server.now)
+    return leader.local.group_clock.measure_lag(own_time, leader.now)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_lagging_voter_of_three_never_confirms_a_restored_leader(is_restarted):
+    """Its log is no evidence. The leader had replaced it, and then acknowledged a write."""
+    group = start_group(3, 1)
+    resume_leader = group[1].take_memory_snapshot()
+    group.isolate_members(2)
+    members = group[1].log.configuration.members
+    group[1].change_members(replace(member, is_voter=True) for member in members if member.id != 2)
+    group.run_for(5)
+    group.commit_write()
+    group.run_for(MAX_TIME_GAP + 1)
+    group.heal_partitions()
+    group.isolate_members(3, 4)
+    if is_restarted:
+        group[2].start()
+    resume_leader()
+    for _ in range(150):
+        for server in (group[1], group[2]):
+            server.request_read()  # The checker fails if one is confirmed.
+        group.run_for(0.2)
+    assert group[1].member_id != 1 and group[2].member_id == 2
+
+
+@pytest.mark.parametrize(
+    ("voter_count", "dead_ids"), [(2, ()), (3, ()), (4, ()), (4, (4,)), (5, ()), (5, (4, 5))]
+)
+@pytest.mark.parametrize("is_voter", [True, False], ids=["voter", "learner"])
+def test_one_fast_clock_is_set_back_without_an_election_or_a_new_id(
+    voter_count, dead_ids, is_voter
+):
+    group = start_group(voter_count, 1)
+    for member_id in dead_ids:
+        group[member_id].crash()
+    group.run_for(5)
+    server, term = group[2 if is_voter else voter_count + 1], group[1].local.term
+    server.local.group_clock.offset += 100
+    group.run_for(5)
+    assert abs(measure_lead(server, group[1])) < 0.01 and server.is_current
+    assert group[1].local.term == term and not group.counters["expired_ids"]
+
+
+def test_fast_clock_of_three_voters_stays_ahead_until_the_third_returns():
+    """A limit: the two see what they would see beside a restored leader."""
+    group = start_group(3)
+    group[3].crash()
+    group[2].local.group_clock.offset += 100
+    group.run_for(30)
+    assert group.leader is None
+    group[3].start()
+    group.run_until_repaired()
+    group.commit_write()
+
+
+def test_drift_does_not_add_up_while_a_member_follows():
+    """A clock that is ahead would hide as much of a snapshot's age."""
+    group = start_group(5)
+    for server in group.running[1:]:
+        now, server.clock_rate = server.now, 1.02
+        server.step_clock((now - server.now) / server.clock_rate)
+    group.run_for(200)
+    assert all(abs(measure_lead(server, group[1])) < 0.1 for server in group.running)
+
+
+def test_delayed_appends_set_no_clock_back():
+    group = start_group(3)
+    appends = group.intercept_messages(lambda _, receiver_id, __: receiver_id == 2)
+    group.run_for(40)
+    for delivery in list(appends[:20]):
+        group.deliver_messages([delivery])
+        group.run_for(0.5)
+    assert abs(measure_lead(group[2], group[1])) < 0.01
+
+
+def test_lagging_follower_takes_no_short_append_from_a_restored_leader():
+    group = start_group(5)
+    resume_leader = group[1].take_memory_snapshot()
+    group.run_for(MAX_TIME_GAP + 1)
+    group.intercept_messages(lambda _, receiver_id, __: receiver_id in (4, 5))
+    group.commit_write(is_routine=True)
+    last_index = group[4].log.last_index
+    group.intercept_messages(lambda _, receiver_id, __: receiver_id in (1, 2, 3))
+    resume_leader()
+    group[1].propose(b"other", is_routine=True)
+    group.run_for(0.1)
+    assert group[4].log.last_index == group[5].log.last_index == last_index
