@@ -148,6 +148,22 @@ def test_replaced_ring_serves_its_old_data_until_its_first_contact_with_the_new_
             wait_until(lambda: not can_read(client, descriptor_id))  # Once its lease has ended.
 
 
+@pytest.mark.parametrize("is_old_ring_a_replacement", [False, True])
+def test_ring_from_a_backup_that_predates_the_old_ring_stops_it(is_old_ring_a_replacement):
+    with LocalCluster(peers=6) as cluster:
+        old_peers, founders = cluster.peers[:3], cluster.peers[3:]
+        kill_peers(cluster, founders)
+        if is_old_ring_a_replacement:
+            replace_ring(cluster, old_peers)
+        kill_peers(cluster, old_peers)
+        (cluster.exchange_dir / "ring.json").unlink()
+        replace_ring(cluster, founders)
+        set_seeds(old_peers[1], founders[0])
+        cluster.start_peer(old_peers[1].name)
+        wait_until(lambda: "has been replaced" in str(fetch_unready_reason(old_peers[1])))
+        assert all(map(is_ready, founders))
+
+
 def test_empty_peer_that_reached_the_replaced_ring_can_join_the_new_one():
     with LocalCluster(peers=5) as cluster:
         *founders, returned, late = cluster.peers

@@ -123,7 +123,7 @@ async def _bootstrap_ring(
         if earlier_ring:
             await check_ring_is_gone(authority, endpoint, earlier_ring, addresses, replace_ring)
         ring_id = await bootstrap_ring(
-            SystemRuntime(), endpoint, addresses, record_attempt, replaced_ids
+            SystemRuntime(), endpoint, addresses, record_attempt, replaced_ids, replace_ring
         )
     record_ring(ring_id, is_confirmed=True)
     return ring_id

@@ -12,12 +12,14 @@ from typing import TypeVar
 from topicring.model.errors import InvalidRequestError
 from topicring.model.ring import (
     COPY_COUNT,
+    REPLACING_RING_BIT,
     VOTER_COUNT,
     Member,
     MemberId,
     PeerInfo,
     RingId,
     generate_id,
+    generate_replacing_ring_id,
 )
 from topicring.model.slots import assign_slots
 from topicring.protocol.membership_messages import (
@@ -50,12 +52,14 @@ async def bootstrap_ring(
     addresses: Sequence[str],
     record_attempt: Callable[[RingId], None] = lambda _: None,
     replaced_ring_ids: Sequence[RingId] = (),
+    replaces_all_rings: bool = False,
 ) -> RingId:
     """Found a new ring on the peers at `addresses`, none of which may belong to a ring.
 
     Waits for slow peers indefinitely, so the caller needs a timeout. `record_attempt` is called
     before any peer learns the ring id, and may raise. Only then do the peers learn
-    `replaced_ring_ids`: a refused command must not stop a ring.
+    `replaced_ring_ids`: a refused command must not stop a ring. With `replaces_all_rings`, the new
+    ring also stops each earlier ring that the caller does not know of.
     """
 
     def identify_peer(address: str) -> Awaitable[Hello]:
@@ -126,6 +130,9 @@ async def bootstrap_ring(
     members = await _retry_after_timeouts(runtime, request_offers)
     await reserve_all_peers(0.0)  # Every reservation now outlasts every offer.
     ring_id, group_id = generate_id(runtime.rng), generate_id(runtime.rng)
+    if replaces_all_rings or max(replaced_ring_ids, default=0) & REPLACING_RING_BIT:
+        wall_time = runtime.get_wall_time()
+        ring_id = generate_replacing_ring_id(runtime.rng, wall_time, replaced_ring_ids)
     record_attempt(ring_id)
     if replaced_ring_ids:
         endpoint.add_replaced_ring_ids(replaced_ring_ids)

@@ -1,7 +1,7 @@
 """Peers, group members and the range records that describe who holds which keys."""
 
 import random
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Literal
 
 import msgspec
@@ -28,6 +28,20 @@ GroupTerm = tuple[GroupId, int]
 def generate_id(rng: random.Random) -> int:
     """Return a random ring, group or member id: positive, and within a signed 64-bit integer."""
     return rng.randrange(1, 1 << 63)
+
+
+# Set in the id of a ring that replaces all earlier ones, and never by `generate_id`. The next
+# 43 bits are its founding time in ms, so of two rings that meet, the lower id is replaced.
+REPLACING_RING_BIT = 1 << 63
+_RANDOM_RING_ID_BITS = 20
+
+
+def generate_replacing_ring_id(
+    rng: random.Random, wall_time: float, earlier_ids: Iterable[RingId]
+) -> RingId:
+    """Return an id above all `earlier_ids`, even if a wrong clock has produced one of them."""
+    lowest = max(REPLACING_RING_BIT | int(wall_time * 1000) << _RANDOM_RING_ID_BITS, *earlier_ids, 0)
+    return lowest + rng.randrange(1, 1 << _RANDOM_RING_ID_BITS)
 
 
 class PeerInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):

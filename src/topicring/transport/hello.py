@@ -17,7 +17,7 @@ import msgspec
 
 from topicring.model.clocks import LEASE_DURATION, MAX_LEASE_DURATION
 from topicring.model.manifest import Manifest
-from topicring.model.ring import PeerInfo, RingId, generate_id
+from topicring.model.ring import REPLACING_RING_BIT, PeerInfo, RingId, generate_id
 from topicring.model.worker_names import parse_worker_name
 from topicring.protocol.method import NotSentError
 from topicring.runtime.environment import Runtime
@@ -228,6 +228,12 @@ class Negotiator:
         """Return the conflict between the rings of both sides, given what either one knows."""
         if not self._local.is_command:  # A command must not carry one ring's list to another.
             self.add_replaced_ring_ids(hello.replaced_ring_ids)
+            # The list lacks a ring if `bootstrap` ran from a backup that predates it. It comes
+            # first because it depends on no clock.
+            low_id, high_id = sorted((self.ring_id or 0, hello.ring_id or 0))
+            is_replacing = high_id & REPLACING_RING_BIT and high_id not in self.replaced_ring_ids
+            if is_replacing and 0 < low_id < high_id:
+                self.add_replaced_ring_ids([low_id])
         return self.find_ring_conflict(hello.peer.name, hello.ring_id)
 
     def decode_hello(self, body: Body) -> Hello:
