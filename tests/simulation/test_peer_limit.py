@@ -4,6 +4,7 @@ import asyncio
 from unittest import mock
 
 from tests.support.simulation.script import define_script_test
+from topicring.raft.driver.log import ReplicatedLog
 from topicring.trust.certificates import InstitutionLimits
 
 
@@ -46,7 +47,15 @@ async def test_simultaneous_joiners_of_different_groups_share_the_limit(controll
         await asyncio.sleep(5 - exchange.scheduler.now % 5)
         return joiner._range_map.get_record(group_ids[is_first])
 
-    with mock.patch("topicring.membership.joiner.Joiner._choose_fitting_group", choose_own_group):
+    async def change_late(*arguments):
+        await asyncio.sleep(2)
+        return await change_members(*arguments)
+
+    change_members = ReplicatedLog.change_members
+    with (
+        mock.patch("topicring.membership.joiner.Joiner._choose_fitting_group", choose_own_group),
+        mock.patch.object(ReplicatedLog, "change_members", change_late),
+    ):
         nodes = [add_limited_node(exchange, name) for name in "ab"]
         await asyncio.sleep(90)
     [waiting] = [node for node in nodes if node.replica is None]

@@ -188,6 +188,7 @@ class _PeerProcess:
             tasks.spawn(log_stalls())
             for context in self._tls_contexts.values():
                 tasks.spawn(context.monitor_expiry())
+            tasks.spawn(self._peer_contexts.follow_host_renewals())
             tasks.spawn(self._forward_fatal_error(peer))
             await self._stop_requested.wait()
             _start_exit_timer()

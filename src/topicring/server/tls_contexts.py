@@ -20,6 +20,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID
 from topicring.model.errors import InvalidRequestError, UnavailableError
 from topicring.runtime.files import write_private_file
 from topicring.storage.errors import DiskFailedError
+from topicring.trust import certificates
 from topicring.trust.authority import SECONDS_PER_DAY
 from topicring.trust.credentials import Credentials
 
@@ -29,6 +30,8 @@ _RENEWAL_FILE = "renewal.json"
 _EXPIRY_WARNING_DAYS = 30
 # Short, because the wall clock can jump and a reload can change the expiry.
 _EXPIRY_CHECK_INTERVAL = 10.0
+_HOST_RENEWAL_INTERVAL = 3.0
+_HOST_RENEWAL_RETRY_DELAY = 60.0
 _SERVER_PURPOSES = {ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.ANY_EXTENDED_KEY_USAGE}
 
 
@@ -86,12 +89,13 @@ class PeerContexts(_ExpiringContext):
         self.change_callbacks: list[Callable[[], None]] = []
         self._credentials_path = credentials_path
         self._renewal_path = data_directory / _RENEWAL_FILE
+        self._host_renewal_path = (host_directory or data_directory) / _RENEWAL_FILE
         self._issued_certificate = credentials.certificate
         self._save_lock = asyncio.Lock()
         # One thread, because a write whose thread could not start runs later, and must run first.
         self._writer = ThreadPoolExecutor(1, "renewal")
-        for directory in dict.fromkeys([host_directory or data_directory, data_directory]):
-            credentials = self._apply_stored_renewal(credentials, directory / _RENEWAL_FILE)
+        for path in dict.fromkeys([self._host_renewal_path, self._renewal_path]):
+            credentials = self._apply_renewal(credentials, _read_renewal(path))
         self._set_credentials(credentials)
         self._check_expiry(self.expires_at)
         self._saved_renewal = self._build_renewal()
@@ -128,28 +132,37 @@ class PeerContexts(_ExpiringContext):
                 raise UnavailableError(f"cannot write {self._renewal_path}: {error}") from error
             self._saved_renewal = renewal
 
+    async def follow_host_renewals(self) -> None:
+        """Adopt the first worker's renewals: `renew` cannot find a worker that holds no range."""
+        applied = None
+        while self._host_renewal_path != self._renewal_path:
+            await asyncio.sleep(_HOST_RENEWAL_INTERVAL)
+            try:
+                read = self._writer.submit(_read_renewal, self._host_renewal_path)
+                renewal = await asyncio.wrap_future(read)
+                if (renewal, self._issued_certificate) != applied:
+                    renewed = self._apply_renewal(self.credentials, renewal)
+                    if renewed != self.credentials:
+                        self.install_certificate(renewed.certificate, renewed)
+                    applied = renewal, self._issued_certificate
+            except (DiskFailedError, InvalidRequestError, OSError, RuntimeError) as error:
+                logger.warning("cannot adopt the first worker's renewal: %s", error)
+                await asyncio.sleep(_HOST_RENEWAL_RETRY_DELAY)
+
     def _build_renewal(self) -> _Renewal:
         current = self.credentials
         return _Renewal(self._issued_certificate, current.certificate, current.root_updates)
 
-    def _apply_stored_renewal(self, credentials: Credentials, path: Path) -> Credentials:
-        try:
-            renewal = msgspec.json.decode(path.read_bytes(), type=_Renewal)
-        except FileNotFoundError:
+    def _apply_renewal(self, credentials: Credentials, renewal: _Renewal | None) -> Credentials:
+        if renewal is None:
             return credentials
-        except (OSError, ValueError) as error:
-            error_type = DiskFailedError if isinstance(error, OSError) else InvalidRequestError
-            raise error_type(
-                f"cannot read {path}: {error}. Delete it, and the peer uses only "
-                "its credentials file"
-            ) from error
+        credentials = credentials.add_root_updates(renewal.root_updates)
         renewed = msgspec.structs.replace(credentials, certificate=renewal.certificate)
-        if renewal.issued_certificate == self._issued_certificate and (
+        is_newer = renewal.issued_certificate == self._issued_certificate and (
             credentials.certificate == self._issued_certificate
-            or renewed.read_certificate_expiry() > credentials.read_certificate_expiry()
-        ):
-            credentials = renewed
-        return credentials.add_root_updates(renewal.root_updates)
+            or _rank_certificate(renewed) > _rank_certificate(credentials)
+        )
+        return renewed if is_newer else credentials
 
     def _set_credentials(self, credentials: Credentials) -> None:
         self.server_context = credentials.create_server_context()
@@ -158,6 +171,27 @@ class PeerContexts(_ExpiringContext):
         self.credentials = credentials
         for callback in self.change_callbacks:
             callback()
+
+
+def _read_renewal(path: Path) -> _Renewal | None:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=_Renewal)
+    except FileNotFoundError:
+        return None
+    except (OSError, ValueError) as error:
+        error_type = DiskFailedError if isinstance(error, OSError) else InvalidRequestError
+        raise error_type(
+            f"cannot read {path}: {error}. Delete it, and the peer uses only its credentials file"
+        ) from error
+
+
+def _rank_certificate(credentials: Credentials) -> tuple[int, int]:
+    """Return the root's number and the expiry. A new root leaves an institution's leaf as it is."""
+    expires_at = credentials.read_certificate_expiry()
+    last = certificates.decode_chain(credentials.certificate)[-1]
+    roots = credentials.load_roots().current.roots
+    numbers = (r.number for r in roots if certificates.is_issued_by(last, r.decode_certificate()))
+    return max(numbers, default=-1), expires_at
 
 
 class HttpsContext(_ExpiringContext):

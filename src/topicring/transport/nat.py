@@ -37,7 +37,7 @@ def has_same_public_host(first: PeerInfo, second: PeerInfo) -> bool:
 
 def may_share_nat(local: PeerInfo, peer: PeerInfo) -> bool:
     """Two names may stand for one public address, so the same institution is enough."""
-    if not (peer.local_address and (local.local_address or local.is_gateway)):
+    if not (peer.local_address and (local.local_address or local.is_gateway or local.is_command)):
         return False
     return has_same_public_host(local, peer) or "" != local.institution == peer.institution
 

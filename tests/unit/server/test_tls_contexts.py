@@ -8,6 +8,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
+from tests.support.institutions import create_institution
 from tests.support.tls_handshake import (
     create_anonymous_context,
     get_remote_certificate,
@@ -19,6 +20,7 @@ from topicring.server.tls_contexts import HttpsContext, PeerContexts
 from topicring.trust import certificates
 from topicring.trust.authority import Authority
 from topicring.trust.renewal import Renewer
+from topicring.trust.replacement import introduce_root
 
 
 @pytest.fixture
@@ -68,6 +70,44 @@ async def test_renewal_outlasts_restarts_and_reloads_until_the_file_changes(auth
     assert contexts.credentials.certificate == renewed != issued.certificate
     reissued = authority.issue_peer("oslo")
     assert PeerContexts(reissued, path, tmp_path).credentials == reissued
+
+
+def create_workers(issued, directory):
+    (directory / "2").mkdir(exist_ok=True)
+    path = directory / "oslo.json"
+    return [PeerContexts(issued, path, own, directory) for own in (directory, directory / "2")]
+
+
+async def install_chain(contexts, chain):
+    contexts.install_certificate(chain, contexts.credentials)
+    await contexts.save_renewal()
+
+
+async def test_returning_worker_prefers_the_newest_root_to_a_later_expiry(authority, tmp_path):
+    polar = create_institution(authority, tmp_path / "polar", "polar")
+    issued = polar.issue_peer("oslo", lifetime=86_400)
+    first, second = create_workers(issued, tmp_path)
+    key = certificates.get_public_key(certificates.decode_chain(issued.certificate)[0])
+    await install_chain(second, polar.certify_peer(issued.name, "polar", key, 2 * 86_400))
+    introduce_root(authority)
+    moved = Renewer(authority).renew_chain(issued.name, "polar", issued.certificate, False)
+    first.add_root_updates(authority.roots.signed_updates)
+    await install_chain(first, moved)
+    assert create_workers(issued, tmp_path)[1].credentials.certificate == moved
+
+
+async def test_running_worker_adopts_the_first_workers_renewal(authority, tmp_path, monkeypatch):
+    monkeypatch.setattr("topicring.server.tls_contexts._HOST_RENEWAL_INTERVAL", 0.001)
+    issued = authority.issue_peer("oslo")
+    first, second = create_workers(issued, tmp_path)
+    is_changed = asyncio.Event()
+    second.change_callbacks.append(is_changed.set)
+    task = asyncio.create_task(second.follow_host_renewals())
+    renewed = Renewer(authority).renew_chain("oslo", "", issued.certificate, is_forced=True)
+    await install_chain(first, renewed)
+    await asyncio.wait_for(is_changed.wait(), 30)
+    task.cancel()
+    assert second.credentials.certificate == renewed
 
 
 async def test_running_peer_reports_the_expiry_of_its_current_certificate(

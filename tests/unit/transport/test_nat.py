@@ -69,3 +69,11 @@ async def test_failure_names_both_addresses(fabric, a, b):
     b.process.kill()
     with pytest.raises(NotSentError, match=r"router:2.*local address.*b:1"):
         await a.run_function(a.endpoint.probe_address, peer, 1.0)
+
+
+def test_command_dials_the_private_addresses_of_only_its_own_institution():
+    command = PeerInfo("command", "", "", "", "oslo")
+    peer = PeerInfo("b", "two.test:1", "b", "", "oslo", local_address="10.0.0.2:1")
+    assert may_share_nat(command, peer)
+    assert not may_share_nat(command, replace(peer, institution="bergen"))
+    assert not may_share_nat(replace(command, institution=""), replace(peer, institution=""))
