@@ -17,4 +17,7 @@ since that would name every former publisher. An expected failure shows each.
 **Why no fix exists.** Issuing a token changes only the issuing copy, and a stored descriptor has neither a token id nor a time. The backup and the stored data are therefore the same with and without the later token,
 and a refusal in one case is a refusal in both. Counting only unexpired tokens as known was tried: it passed the second expected failure, and failed `test_former_publisher_does_not_block_a_replacement`.
 
+**Later.** The refusal in both cases was chosen: a publisher with descriptors and only expired tokens is named until it gets a token or is revoked, which is one command for a former publisher.
+An unused token of a publisher without descriptors remains unnamed.
+
 **Test.** `tests/integration/test_trust_changes.py`.

@@ -29,7 +29,7 @@ def test_finish_lets_an_institution_fetch_a_certificate_that_it_has_just_issued(
         run_command(polar.directory, peer, "renew", expected_exit_code=1)
 
         finish = directory, peer, "replace-root", "--finish"
-        assert "only now: polar" in run_command(*finish, expected_exit_code=1)
+        assert "not confirmed the new root: polar" in run_command(*finish, expected_exit_code=1)
         run_command(polar.directory, peer, "renew")
         run_command(*finish)
         run_command(polar.directory, peer, "revoke", "--publisher", "polar")

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from tests.support.cluster_commands import is_ready, is_token_refused
 from tests.support.institutions import create_institution
@@ -24,6 +25,8 @@ from topicring.cli.main import main
 from topicring.cli.trust_session import TrustSession
 from topicring.model.errors import InvalidRequestError, QuotaExceededError, TopicringError
 from topicring.model.manifest import Manifest
+from topicring.server.revocations import OFFER_REVOCATIONS
+from topicring.transport.endpoint import Endpoint
 from topicring.trust import admission, replacement
 from topicring.trust.authority import Authority
 from topicring.trust.issuances import Issuance
@@ -106,20 +109,44 @@ def test_overlapping_revocations_keep_3_voters(monkeypatch, tmp_path, uses_copy)
 
 
 def test_revocation_counts_no_voter_that_an_undelivered_one_has_reserved(monkeypatch, tmp_path):
-    async def fail_delivery(*_):
-        raise TopicringError("interrupted")
+    fetch_revocations = TrustSession.fetch_revocations
+
+    async def fail_delivery(session, offer=()):
+        if offer:
+            raise TopicringError("interrupted")
+        return await fetch_revocations(session)
 
     with LocalCluster(peers=5) as cluster:
         directory, (first, *others) = cluster.exchange_dir, cluster.peers
         options = [f"--peer={peer.name}" for peer in others]
         copy = shutil.copytree(directory, tmp_path / "copy")
         with monkeypatch.context() as patch:
-            patch.setattr(TrustSession, "exchange_revocations", fail_delivery)
+            patch.setattr(TrustSession, "fetch_revocations", fail_delivery)
             output = run_command(copy, first, "revoke", options[0], expected_exit_code=1)
-        assert "saved but not delivered" in output
+        assert "nothing is saved" in output  # A later command would deliver it unchecked.
+        assert not Authority.load(copy).read_revocations().peer_names
         output = run_command(directory, first, "revoke", *options[1:3], expected_exit_code=1)
         assert f"has begun to revoke {others[0].name};" in output
         run_command(directory, first, "revoke", options[3])  # The refused command reserves nothing.
+
+
+def test_every_voter_has_a_revocation_when_the_command_returns(monkeypatch):
+    call, receiver_names = Endpoint.call, set()
+
+    async def record_offer(endpoint, peer, method, request, timeout):
+        reply = await call(endpoint, peer, method, request, timeout)
+        if method is OFFER_REVOCATIONS and request:
+            receiver_names.add(peer.name)
+        return reply
+
+    with LocalCluster(peers=5) as cluster:
+        *running, stopped = cluster.peers
+        arguments = cluster.exchange_dir, running[0], "revoke", "--publisher", "local"
+        monkeypatch.setattr(Endpoint, "call", record_offer)
+        assert "so does every voter" in run_command(*arguments)
+        assert receiver_names == {peer.name for peer in cluster.peers}
+        cluster.kill_peer(stopped.name)
+        assert "the 1 voters that did not confirm" in run_command(*arguments)
 
 
 def test_finish_retires_no_root_that_it_has_not_checked(monkeypatch):
@@ -225,6 +252,30 @@ def test_peer_that_no_record_lists_is_renewed(monkeypatch):
         assert "Renewed 3 of 3" in output
 
 
+def test_renew_asks_every_via_for_a_missing_peer_and_fails_if_some_peer_is_silent(
+    monkeypatch, tmp_path
+):
+    fetch_records = TrustSession.fetch_records
+
+    async def hide_addresses(session):
+        """As at a site that reaches peers only at other addresses than the advertised ones."""
+        await fetch_records(session)
+        [record] = session.records
+        members = (replace(m, peer=replace(m.peer, address=address)) for m in record.members)
+        session.records = [replace(record, members=tuple(members))]
+
+    with LocalCluster(peers=3) as cluster, socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        address, (first, *others) = f"127.0.0.1:{unused.getsockname()[1]}", cluster.peers
+        polar = create_institution(Authority.load(cluster.exchange_dir), tmp_path / "p", "polar")
+        polar.issue_peer("gateway")
+        monkeypatch.setattr(TrustSession, "fetch_records", hide_addresses)
+        arguments = polar.directory, first, "renew", "--all", "--unconfirmed"
+        assert "may be running unrenewed" in run_command(*arguments, expected_exit_code=1)
+        options = (f"--via={peer.address}" for peer in others)
+        assert "not in the ring: gateway@polar" in run_command(*arguments, *options)
+
+
 def test_unsaved_renewal_fails_until_it_is_saved():
     with LocalCluster(peers=3) as cluster:
         directory, (first, second, _) = cluster.exchange_dir, cluster.peers
@@ -301,6 +352,7 @@ def test_finish_from_a_backup_names_a_later_publisher_with_descriptors(tmp_path)
         run_command(cluster.exchange_dir, peer, "revoke", "--publisher", "former")
 
         run_command(backup, peer, "replace-root")
+        run_command(polar.directory, peer, "renew")
         Authority.load(backup).issue_token("local")
         finish = backup, peer, "replace-root", "--finish"
         assert "old keys: lab." in run_command(*finish, expected_exit_code=1)
@@ -317,22 +369,27 @@ def test_backup_names_a_later_publisher_without_descriptors(tmp_path):
     assert replacement.list_outdated_publishers(backup) == ["lab"], "open bug"
 
 
-def list_dependents_of_backup(directory, is_token_renewed):
-    """The publisher has descriptors, and its only token in the backup has expired."""
-    authority = Authority.create(directory / "exchange", Manifest(exchange_id="test"))
+def test_publisher_whose_recorded_tokens_have_expired_is_named_until_it_is_revoked(tmp_path):
+    """This directory cannot tell whether another copy has renewed the token."""
+    authority = Authority.create(tmp_path / "exchange", Manifest(exchange_id="test"))
     authority.record_issuance(Issuance("lab", expires_at=1, token_id="expired"))
-    backup = Authority.load(shutil.copytree(authority.directory, directory / "backup"))
-    if is_token_renewed:
-        authority.issue_token("lab")
-    replacement.introduce_root(backup)
-    unrecorded = replacement.list_unrecorded_publishers(backup, ["lab"])
-    return replacement.list_outdated_publishers(backup) + unrecorded
+    replacement.introduce_root(authority)
+    assert replacement.list_unrecorded_publishers(authority, ["lab"]) == ["lab"]
+    authority.revoke(publishers=["lab"])
+    assert replacement.list_unrecorded_publishers(authority, ["lab"]) == []
 
 
-def test_former_publisher_does_not_block_a_replacement(tmp_path):
-    assert list_dependents_of_backup(tmp_path, is_token_renewed=False) == []
-
-
-@mark_open_bug("its inputs equal those for a former publisher")
-def test_backup_names_a_publisher_whose_expired_token_was_renewed(tmp_path):
-    assert list_dependents_of_backup(tmp_path, is_token_renewed=True) == ["lab"], "open bug"
+def test_finish_waits_until_each_institution_has_fetched_the_new_root(tmp_path):
+    with LocalCluster(peers=3) as cluster:
+        directory, peer = cluster.exchange_dir, cluster.peers[0]
+        polar = create_institution(Authority.load(directory), tmp_path / "polar", "polar")
+        run_command(directory, peer, "replace-root")
+        create_institution(Authority.load(directory), tmp_path / "later", "later")
+        Authority.load(directory).issue_token("local")
+        finish = directory, peer, "replace-root", "--finish"
+        assert "new root: polar." in run_command(*finish, expected_exit_code=1)
+        run_command(polar.directory, peer, "renew")
+        run_command(*finish)
+        run_command(polar.directory, peer, "renew")
+        replacement.introduce_root(authority := Authority.load(directory))
+        assert replacement.list_unmoved_institutions(authority) == ["later", "polar"]

@@ -127,6 +127,12 @@ async def _finish_replacement(
                     stored = await session.fetch_publishers()
                     publishers += replacement.list_unrecorded_publishers(authority, stored)
                 _check_dependents(report, publishers)
+                if names := replacement.list_unmoved_institutions(authority):
+                    raise InvalidRequestError(
+                        "the keys are unchanged, because these institutions have not confirmed the "
+                        f"new root: {_join_names(names)}. Repeat the command once each has run "
+                        "`renew`, with release 0.7 or later, or pass --force"
+                    )
             await session.exchange_revocations()  # The retirement replaces the old key's lists.
             with authority.lock_directory():
                 if authority.roots.newest_root.number != root_number:
@@ -160,17 +166,11 @@ def _check_dependents(report: RenewalReport, publishers: Sequence[str]) -> None:
             f"the keys are unchanged: {report.map_problem}, so not all peers could be checked. "
             "Use another --via, or pass --force"
         )
-    if report.certified_institutions:
-        raise InvalidRequestError(
-            "the keys are unchanged, because these institutions got a certificate of the new root "
-            f"only now: {_join_names(report.certified_institutions)}. Repeat the command once each "
-            "has fetched it with `renew`"
-        )
     if dependents := sorted({*publishers, *report.failures, *report.outdated_institutions}):
         raise InvalidRequestError(
             f"{len(dependents)} publishers, peers or institutions may still need the old keys: "
-            f"{_join_names(dependents)}. Issue new tokens to the publishers, start or revoke the "
-            "peers, and admit the institutions again, or pass --force to exclude them"
+            f"{_join_names(dependents)}. Issue new tokens to the publishers or revoke them, start "
+            "or revoke the peers, and admit the institutions again, or pass --force to exclude them"
         )
 
 
@@ -192,6 +192,12 @@ def _check_report(report: RenewalReport) -> None:
         raise UnavailableError(f"not all peers could be checked: {report.map_problem}")
     if report.failures:
         raise UnavailableError(f"{len(report.failures):,} peers could not be checked or renewed")
+    if report.missing_names and report.silent_names:
+        raise UnavailableError(
+            f"{_join_names(report.missing_names)} may be running unrenewed, linked only to peers "
+            f"that did not answer, such as {min(report.silent_names)}. Pass a gateway's --join "
+            "addresses as --via, and revoke a peer that is gone"
+        )
     if report.outdated_institutions:
         raise UnavailableError(
             "these institutions have no certificate of the new root: "

@@ -62,8 +62,8 @@ def revoke_access(
 ) -> None:
     """Revoke tokens, peers or institutions.
 
-    Adds them to the signed revocation list, and hands the list to the peer at --via, which spreads
-    it to all others. With only --via, sends the current list again. An institution can revoke
+    Adds them to the signed revocation list, and hands the list to the peer at --via and to every
+    voter. With only --via, sends the current list again. An institution can revoke
     what it has issued.
 
     \b
@@ -105,35 +105,31 @@ def revoke_access(
         institutions, (subject.institution for subject in authority.read_subjects())
     )
     added = RevocationList(peer_names=frozenset(peer_names), institutions=spellings)
-    command_id = generate_id(random.SystemRandom())
-    # The check runs without the lock, so that a slow one delays no other revocation.
-    while True:
-        checked = authority.read_revocations()
-        if address and (institutions or peer_names):
-            added = asyncio.run(
-                _inspect_ring(authority, address, added, force, allows_unconfirmed, command_id)
-            )
-        with authority.lock_directory():
-            saved = replace(authority.read_revocations(), token_ids=frozenset())
-            if checked.includes(saved):  # Otherwise another command has revoked peers meanwhile.
-                authority.revoke(
-                    token_ids=revoked_ids,
-                    peer_names=peer_names,
-                    institutions=added.institutions,
-                    publishers=publishers,
-                )
-                break
+    if address and (institutions or peer_names):
+        added = asyncio.run(_inspect_ring(authority, address, added, force, allows_unconfirmed))
+    authority.revoke(
+        token_ids=revoked_ids,
+        peer_names=peer_names,
+        institutions=added.institutions,
+        publishers=publishers,
+    )
     if address is None:
         outcome = "Not in force yet: run `topicring revoke --via ADDRESS` to send it to a peer."
     else:
         try:
-            peer_name = asyncio.run(_deliver_revocations(authority, address, allows_unconfirmed))
+            delivery = _deliver_revocations(authority, address, allows_unconfirmed)
+            peer_name, unconfirmed_count = asyncio.run(delivery)
         except TopicringError as error:
             raise UnavailableError(
                 f"the revocation list is saved but not delivered: {error}. "
                 "Run the command again, with another --via if needed."
             ) from error
-        outcome = f"Peer {peer_name} enforces it, and spreads it to the others."
+        outcome = f"Peer {peer_name} enforces it, and so does every voter."
+        if unconfirmed_count:
+            outcome = (
+                f"Peer {peer_name} enforces it, and spreads it to the {unconfirmed_count:,} voters "
+                "that did not confirm it."
+            )
         if allows_unconfirmed:
             outcome = (
                 f"Peer {peer_name} enforces it, but may not reach the others. Once the ring has a "
@@ -170,9 +166,12 @@ async def _inspect_ring(
     added: RevocationList,
     force: bool,
     allows_unconfirmed: bool,
-    command_id: int,
 ) -> RevocationList:
-    """Return `added` with the spellings that members use. Unless `force`, raise if it is unsafe."""
+    """Return `added` with the spellings that members use. Unless `force`, check and deliver it.
+
+    The check holds only while its reservations last, and any later command delivers a saved list.
+    So a checked revocation is saved only once it is in force.
+    """
     with contextlib.suppress(*([UnavailableError] if force else [])):
         async with open_session(authority, [address], force or allows_unconfirmed) as session:
             names = {
@@ -182,13 +181,28 @@ async def _inspect_ring(
             }
             added = replace(added, institutions=_add_spellings(added.institutions, names))
             if not force:
+                session.check_not_revoked(added)
                 _check_map(session, added)
                 issuances = authority.read_issuances()
                 names.update(issuance.name for issuance in issuances if issuance.institution_digest)
                 names.update(subject.institution for subject in authority.read_subjects())
                 _check_issued("--institution", sorted(added.institutions), names)
-                await _check_ranges(authority, session, added, command_id)
+                await _check_ranges(authority, session, added, generate_id(random.SystemRandom()))
+                await _deliver_checked_list(authority, session, added)
     return added
+
+
+async def _deliver_checked_list(
+    authority: Authority, session: TrustSession, added: RevocationList
+) -> None:
+    signed_list = authority.sign_document(added, "revocation-list").encode()
+    try:
+        await session.fetch_revocations([signed_list])
+    except TopicringError as error:
+        raise UnavailableError(
+            f"nothing is saved, and the revocation may not be in force: {error}. Run the command "
+            "again, with another --via if needed."
+        ) from error
 
 
 def _check_map(session: TrustSession, added: RevocationList) -> None:
@@ -258,10 +272,12 @@ async def _check_ranges(
         )
 
 
-async def _deliver_revocations(authority: Authority, address: str, allows_unconfirmed: bool) -> str:
-    """Exchange lists with the peer at `address`, and return its name."""
+async def _deliver_revocations(
+    authority: Authority, address: str, allows_unconfirmed: bool
+) -> tuple[str, int]:
+    """Return the name of the peer at `address`, and the number of voters without the list."""
     async with open_session(authority, [address], allows_unconfirmed) as session:
         await session.exchange_revocations()
         if session.ring_id is None:
             raise UnavailableError(f"{session.find_map_problem()}, so it alone enforces the list")
-        return session.peer.name
+        return session.peer.name, await session.spread_revocations()

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 
@@ -35,6 +35,7 @@ from topicring.trust import certificates
 from topicring.trust.authority import Authority
 from topicring.trust.founding_ticket import discard_ticket
 from topicring.trust.renewal import Renewer
+from topicring.trust.replacement import record_receipt
 from topicring.trust.revocation import RevocationList, unite_lists
 from topicring.trust.ring_file import RING_FILE, RingFile, read_ring_file, write_ring_file
 from topicring.trust.roots import verify_revocations
@@ -62,9 +63,8 @@ class RenewalReport:
     failures: dict[str, str] = field(default_factory=dict)  # By peer name.
     # Due, but in no record and linked to no peer: stopped, never started, or gone for good.
     missing_names: list[str] = field(default_factory=list)
+    silent_names: list[str] = field(default_factory=list)  # Of others' peers, which may know those.
     outdated_institutions: list[str] = field(default_factory=list)
-    # Certified under the new root by this command, so their directories lack that certificate.
-    certified_institutions: list[str] = field(default_factory=list)
     map_problem: str | None = None
 
 
@@ -73,6 +73,7 @@ class TrustSession:
         self.peer = peer  # The one at --via.
         self.ring_id: RingId | None = None
         self.records: list[RangeRecord] = []  # Its map of the ring.
+        self.other_addresses: list[str] = []  # The other values of --via.
         self._is_confirmed = False
         self._authority = authority
         self._endpoint = endpoint
@@ -118,6 +119,33 @@ class TrustSession:
         if not enforced.includes(offered):
             raise UnavailableError(f"peer {peer.name} rejected the list's signature or format")
         return enforced
+
+    async def spread_revocations(self) -> int:
+        """Hand the directory's list to every voter, and return how many have not confirmed it.
+
+        Leaders check each write's token, so no range whose voters have confirmed accepts one.
+        """
+        offer, revocations = (
+            self._authority.export_revocations(),
+            self._authority.read_revocations(),
+        )
+        members = (member for record in self.records for member in record.members)
+        pending = {
+            peer
+            for peer in (member.peer for member in members if member.is_voter)
+            if peer.name != self.peer.name
+            and not revocations.covers_peer(peer.name, peer.institution)
+        }
+
+        async def visit_peer(peer: PeerInfo) -> None:
+            with suppress(TopicringError):
+                await self._send_offer(peer, OFFER_REVOCATIONS, offer)
+                pending.remove(peer)
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_CALL_TIMEOUT):
+                await _visit_peers(list(pending), visit_peer)
+        return len(pending)
 
     async def offer_limits(self) -> None:
         await self._offer_institutions(self._renewer.list_limit_offers())
@@ -235,6 +263,8 @@ class TrustSession:
         known_peers = {member.peer.name: member.peer for member in members}
         known_peers[self.peer.name] = self.peer
         due_names = renewer.list_outdated_peers(revocations, is_forced)
+        if not due_names <= known_peers.keys():
+            known_peers |= await self._identify_other_peers()
         report, visited_names = RenewalReport(map_problem=self.find_map_problem()), set()
 
         self._endpoint.set_router(lambda target, _: self._relays.get(target.name))
@@ -255,6 +285,8 @@ class TrustSession:
             except TopicringError as error:
                 if is_responsible:
                     report.failures[peer.name] = str(error)
+                else:
+                    report.silent_names.append(peer.name)
 
         # A peer without a group is known only to those that it has links to.
         while peers := [
@@ -268,8 +300,23 @@ class TrustSession:
         report.missing_names = sorted(due_names.difference(known_peers))
         if is_replacing_root:
             report.outdated_institutions = await self._exchange_institutions()
-            report.certified_institutions = sorted(renewer.certified_institutions)
+            if self._authority.institution and not report.outdated_institutions:
+                record_receipt(self._authority)
+                await self.exchange_revocations()
         return report
+
+    async def _identify_other_peers(self) -> dict[str, PeerInfo]:
+        """A site may reach its relays at the addresses of --via, and at no advertised one."""
+        peers = {}
+
+        async def identify_peer(address: str) -> None:
+            with suppress(TopicringError):
+                hello = await self._endpoint.identify(address, _CALL_TIMEOUT)
+                if hello.ring_id == self.ring_id and hello.peer.name != self.peer.name:
+                    peers[hello.peer.name] = msgspec.structs.replace(hello.peer, address=address)
+
+        await gather_results(*map(identify_peer, self.other_addresses))
+        return peers
 
     async def _exchange_institutions(self) -> list[str]:
         """Move institutions to the new root. Return those that are not moved."""
@@ -341,7 +388,7 @@ async def _visit_peers(
 
 @asynccontextmanager
 async def open_session(
-    authority: Authority, addresses: Iterable[str], allows_unconfirmed: bool
+    authority: Authority, addresses: Sequence[str], allows_unconfirmed: bool
 ) -> AsyncIterator[TrustSession]:
     """Use the first of `addresses` whose peer knows the whole ring, or else any that answers.
 
@@ -364,6 +411,7 @@ async def open_session(
         if not sessions:
             raise UnavailableError("; ".join(failures))
         session = max(sessions, key=lambda session: len(session.records))
+        session.other_addresses = [other for other in addresses if other != session.peer.address]
         session.record_ring()
         yield session
 

@@ -17,7 +17,6 @@ RENEWAL_FRACTION = 1 / 3
 class Renewer:
     def __init__(self, authority: Authority) -> None:
         self._authority = authority
-        self.certified_institutions: set[str] = set()  # By `list_institution_offers`.
         issuances = authority.read_issuances()
         self._lifetimes = {
             issuance.name: issuance.lifetime or PEER_LIFETIME_DAYS * SECONDS_PER_DAY
@@ -87,7 +86,6 @@ class Renewer:
                     _decode_chain(institution_certificate.pem.decode())[0]
                 )
                 offers.append(certificates.encode_chain(renewed).encode())
-                self.certified_institutions.add(institution_certificate.institution)
         return sorted(set(offers).difference(held_pems))
 
     def list_outdated_institutions(self, held_pems: list[bytes]) -> set[str]:

@@ -8,6 +8,7 @@ import msgspec
 from topicring.model.errors import InvalidRequestError
 from topicring.trust import certificates
 from topicring.trust.authority import Authority
+from topicring.trust.names import qualify_name
 from topicring.trust.revocation import RevocationList, group_publisher_entries
 from topicring.trust.roots import Root, RootUpdate
 
@@ -66,6 +67,34 @@ def retire_root(authority: Authority) -> None:
         authority.save_changes(root_updates=updates, previous_ca_key=None)
 
 
+def record_receipt(authority: Authority) -> None:
+    """State that this institution's directory has the newest root, and a certificate of it."""
+    authority.revoke(token_ids=[_format_receipt(authority, authority.institution)])
+
+
+def list_unmoved_institutions(authority: Authority) -> list[str]:
+    """Return the institutions that an earlier root admitted, and whose receipt is missing.
+
+    A certificate that waits for one at the peers is no evidence: a retirement ends its access.
+    """
+    revocations, newest_number = authority.read_revocations(), authority.roots.newest_root.number
+    admissions = [entry for entry in authority.read_issuances() if entry.institution_digest]
+    digests = {entry.name: entry.institution_digest for entry in admissions}
+    old_digests = {e.institution_digest for e in admissions if e.root_number < newest_number}
+    return sorted(
+        name
+        for name, digest in digests.items()
+        if digest in old_digests
+        and name not in revocations.institutions
+        and _format_receipt(authority, name) not in revocations.token_ids
+    )
+
+
+def _format_receipt(authority: Authority, institution: str) -> str:
+    """An entry of its revocation list, which no other institution can sign, and peers store."""
+    return qualify_name(f"root:{authority.roots.newest_root.number - 1}", institution)
+
+
 def list_outdated_publishers(authority: Authority) -> list[str]:
     """Return the publishers whose only valid tokens are signed by the root that will be retired."""
     revoked_ids, now = authority.read_revocations().token_ids, time.time()
@@ -79,9 +108,16 @@ def list_outdated_publishers(authority: Authority) -> list[str]:
 
 
 def list_unrecorded_publishers(authority: Authority, publishers: Iterable[str]) -> list[str]:
-    """Return those of `publishers` whose tokens another copy of the directory may have issued."""
-    issuances, revocations = authority.read_issuances(), authority.read_revocations()
-    known = {issuance.name for issuance in issuances if issuance.token_id}
+    """Return those of `publishers` whose tokens another copy of the directory may have issued.
+
+    A publisher whose recorded tokens have all expired may have got a later one from such a copy.
+    """
+    issuances, revocations, now = (
+        authority.read_issuances(),
+        authority.read_revocations(),
+        time.time(),
+    )
+    known = {entry.name for entry in issuances if entry.token_id and entry.expires_at > now}
     known.update(publisher for publisher, _ in group_publisher_entries(revocations))
     institutions = {issuance.name for issuance in issuances if issuance.institution_digest}
     institutions |= revocations.institutions
