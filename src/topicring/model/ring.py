@@ -40,7 +40,9 @@ def generate_replacing_ring_id(
     rng: random.Random, wall_time: float, earlier_ids: Iterable[RingId]
 ) -> RingId:
     """Return an id above all `earlier_ids`, even if a wrong clock has produced one of them."""
-    lowest = max(REPLACING_RING_BIT | int(wall_time * 1000) << _RANDOM_RING_ID_BITS, *earlier_ids, 0)
+    lowest = max(
+        REPLACING_RING_BIT | int(wall_time * 1000) << _RANDOM_RING_ID_BITS, *earlier_ids, 0
+    )
     return lowest + rng.randrange(1, 1 << _RANDOM_RING_ID_BITS)
 
 
