@@ -1,11 +1,14 @@
 """`--max-bandwidth` slows copies in both directions, and nothing else."""
 
 import asyncio
+import collections
 
 import pytest
 
 from tests.support.simulation.health_steps import get_voters, register_batch
 from tests.support.simulation.script import define_script_test, run_script
+from topicring.model.errors import TopicringError
+from topicring.model.query import ClientQuery
 
 ROWS = {"initial_row_count": 4000, "metadata_bytes": 900, "uniform_fraction": 1.0}
 COPY_BYTES = 2.3e6  # Those rows, compressed.
@@ -78,3 +81,25 @@ async def test_large_answer_crosses_a_slow_network_at_most_twice(controller):
     assert await client.query(client.history.get_vector(key), 1000, 15, node=node)
     await asyncio.sleep(20)
     assert exchange.fabric.byte_count - byte_count < 2 * 1.3e6
+
+
+@define_script_test(5, 5, link_bytes_per_second=1.25e6, **ROWS)
+async def test_members_refuse_the_reads_that_their_links_cannot_carry(controller):
+    node = get_voters(controller)[1]
+    key = controller.get_key(controller.get_interval(controller.get_group_ids()[1]))
+    query = ClientQuery(bytes(controller.client.history.get_vector(key)), 20)
+    await asyncio.sleep(30)
+
+    async def send_query(index):
+        await asyncio.sleep(index / 200)
+        try:
+            return "partial" if (await node.peer.coordinator.query(query, 2.0)).missing else "ok"
+        except TopicringError as error:
+            return error.code
+
+    async def send_queries():
+        return collections.Counter(await asyncio.gather(*map(send_query, range(1000))))
+
+    counts = await node.process.run(send_queries())
+    assert set(counts) == {"ok", "overloaded"}
+    assert counts["ok"] > 200

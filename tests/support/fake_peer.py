@@ -217,8 +217,13 @@ class FakePeer:
         self.coordinator = FakeCoordinator(self.runtime, manifest.dimensions)
         self.unready_reason = None
         self.leaderless_ids = set()
+        self.is_network_congested = False
         self.traffic = Traffic()
-        self.endpoint = SimpleNamespace(get_connected_peers=list, local=create_peer_info(0))
+        self.endpoint = SimpleNamespace(
+            get_connected_peers=list,
+            local=create_peer_info(0),
+            probe_congestion=lambda: self.is_network_congested,
+        )
         self.roster_entries, self.silent_ids, self.surveyor = [], set(), self
         self.membership = SimpleNamespace(replica=None)
         self.set_records([create_record(0, KEY_SPACE)])

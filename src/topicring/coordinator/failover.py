@@ -187,13 +187,13 @@ class Failover:
         return peer
 
     def _is_hedge_futile(self, subrequest: Subrequest, now: float) -> bool:
-        """Return whether this peer's own lag makes every reply late."""
+        """Return whether an overload makes every reply late."""
         monitor = self._monitor
         if not subrequest.pending_names or (subrequest.call_count == 1 and now >= self._half_time):
             return False
         for name in subrequest.pending_names:
             monitor.record_late_call(name, now)
-        return bool(monitor.shed_level) or monitor.is_lagging()
+        return bool(monitor.shed_level) or monitor.is_congested()
 
     def _defer_call(self, subrequest: Subrequest, now: float) -> None:
         """Each further check wakes this process, so it waits at least as long as its loop lags."""

@@ -179,13 +179,15 @@ class Fanout(Generic[Request, Reply]):
         """Return the intervals whose last result is an `overloaded` refusal, and the failed ones.
 
         Silence is no failure if the call began after `late_time`, by default half of the timeout.
+        In a congested network, it counts as a refusal.
         """
         if late_time is None:
             late_time = (self._start_time + self._deadline) / 2
         is_outage = self._failover is not None and self._failover.is_outage
+        is_congested = not is_outage and self._context.overload.is_network_congested()
         refused, failed = [], []
         for interval, subrequest in self._subrequests.items():
-            if subrequest.refusal_count:
+            if subrequest.refusal_count or (is_congested and subrequest.pending_names):
                 refused.append(interval)
             elif is_outage or subrequest.start_time < late_time:
                 failed.append(interval)
@@ -294,7 +296,7 @@ class Fanout(Generic[Request, Reply]):
         if self._reaches_no_range():
             return False
         # A wider search would only add to an overload that makes the replies late.
-        is_postponed = self._context.overload.is_lagging() and (
+        is_postponed = self._context.overload.is_congested() and (
             now < (self._start_time + self._deadline) / 2
         )
         return not is_postponed and self._is_round_over(now)

@@ -240,7 +240,7 @@ class LeaseVerifier(Generic[Item]):
         now = self._pool.runtime.get_time()
         self._fallback_time = min(self._fallback_time, now + MAX_READING_DELAY)
         # In an overload every reading is late, and polls would add to it.
-        if now >= self._fallback_time and not self._pool.endpoint.overload.is_lagging():
+        if now >= self._fallback_time and not self._pool.endpoint.overload.is_congested():
             self._report_validity()
             return
         self._late_institutions += tuple(peer.institution for peer in self._pending_clock_sources)

@@ -309,7 +309,7 @@ AUTHORIZED_BULK_WRITE: Method[WriteRequest, WriteResult] = Method(
 )
 # None if the peer is in no group, or its voters' clocks contradict its own.
 READ_CLOCK: Method[None, ClockReading | None] = Method(
-    23, None, ClockReading | None, may_forward=True
+    23, None, ClockReading | None, may_forward=True, has_priority=True
 )
 GET_LANDMARKS: Method[GroupId, Landmarks] = Method(24, GroupId, Landmarks, may_forward=True)
 COUNT_ROWS: Method[CountRequest, CountReply | Redirect] = Method(

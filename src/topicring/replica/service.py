@@ -42,6 +42,7 @@ from topicring.protocol.replica_messages import (
     WriteResult,
 )
 from topicring.replica.context import ReplicaContext
+from topicring.replica.reads.backlog import check_reply_backlog
 from topicring.replica.reads.cold import ColdReply, complete_reply, load_from_disk
 from topicring.replica.reads.filtered_search import FilteredSearchService
 from topicring.replica.reads.freshness import (
@@ -79,6 +80,7 @@ class ReplicaService:
         self._context = context
         self._range_map = context.directory.range_map
         self._overload = context.endpoint.overload
+        self._backlogged_links = context.endpoint.get_backlogged_links()
         self._counters = context.counters
         self._landmark_builder = LandmarkBuilder(context)
         self._filtered_searches = FilteredSearchService(context)
@@ -130,6 +132,8 @@ class ReplicaService:
         if replica is None:
             return self._redirect_to_owners(request.interval)
         self._overload.admit_remote_read()
+        if self._backlogged_links:
+            check_reply_backlog(self._context, replica, sender.peer, request.k, request.timeout)
         self._counters.search_count += 1
         replica.search_meter.event_count += 1
         if self._wide_searches is not None:
@@ -140,23 +144,28 @@ class ReplicaService:
         return complete_reply(self._context.runtime, result, request.timeout)
 
     def _handle_filtered_search(
-        self, request: SelectRequest, _: Sender
+        self, request: SelectRequest, sender: Sender
     ) -> SelectReply | Redirect | Awaitable[SelectReply | Redirect]:
         replica = self.replica
         if replica is None:
             return self._redirect_to_owners(request.interval)
         self._overload.admit_remote_read()
+        if self._backlogged_links:
+            hit_count = sum(query.k for query, _ in request.queries)
+            check_reply_backlog(self._context, replica, sender.peer, hit_count, request.timeout)
         self._counters.search_count += len(request.queries)
         replica.search_meter.event_count += 1  # The balancer follows calls, not one batch's burst.
         return self._filtered_searches.select_hits(replica, request)
 
     def _handle_scan(
-        self, request: ScanRequest, _: Sender
+        self, request: ScanRequest, sender: Sender
     ) -> ScanReply | Redirect | Awaitable[ScanReply | Redirect]:
         replica = self.replica
         if replica is None:
             return self._redirect_to_owners(request.interval)
         self._overload.admit_remote_read()
+        if self._backlogged_links:
+            check_reply_backlog(self._context, replica, sender.peer, request.limit, request.timeout)
         read = read_acknowledged if request.needs_copies else read_fresh
         result = read(replica, request, self._attempt_scan)
         return complete_reply(self._context.runtime, result, request.timeout)

@@ -51,6 +51,9 @@ LAG_LEVEL_BUSY_SHARES = 0.75, 0.875
 HOST_LOAD_PERIOD = 2.0
 # A coordinator hears from one host only every few seconds, so it forgets one level in this time.
 LAG_LEVEL_LIFETIME = 15.0
+# For this long after the network was congested, late replies are blamed on that. A connection that
+# has lost packets can take a second to recover.
+CONGESTION_LIFETIME = 2.0
 
 
 class OverloadMonitor:
@@ -64,7 +67,7 @@ class OverloadMonitor:
         self.reports: dict[str, tuple[int, float]] = {}
         # By remote host, the time at which the last lag level is forgotten.
         self.lag_expiries: dict[str, float] = {}
-        self._prune_time = -math.inf
+        self._prune_time = self._congestion_expiry = -math.inf
         self._runtime = runtime
         self._request_count = 0  # Since the timer was last armed.
         self._due_time: float | None = None  # Of the sampling timer, if it is armed.
@@ -91,6 +94,16 @@ class OverloadMonitor:
 
     def is_lagging(self) -> bool:
         return self.loop_lag > TARGET_LAG
+
+    def record_congestion(self, now: float) -> None:
+        self._congestion_expiry = now + CONGESTION_LIFETIME
+
+    def is_network_congested(self) -> bool:
+        return self._runtime.get_time() < self._congestion_expiry
+
+    def is_congested(self) -> bool:
+        """Return whether an overload makes replies late, so that further calls would add to it."""
+        return self.is_network_congested() or self.is_lagging()
 
     def is_lag_severe(self) -> bool:
         """One stall is not enough, however long it lasts."""

@@ -11,6 +11,7 @@ from topicring.protocol.method import Method, Reply, Request, Sender
 from topicring.runtime.environment import Runtime
 from topicring.transport.bandwidth import BandwidthLimiter
 from topicring.transport.calls import PendingCall, refuse_request, resolve_future
+from topicring.transport.congestion import MAX_SAMPLE_AGE, is_majority_congested
 from topicring.transport.dispatch import encode_body
 from topicring.transport.forwarding import Forwarder
 from topicring.transport.frames import MAX_BODY_BYTES, RING
@@ -153,6 +154,15 @@ class Endpoint:
     def get_backlogged_links(self) -> Collection[Link]:
         """Return a live view of the links that have a queue. It is empty while all keep up."""
         return self._pool.backlogged_links.keys()
+
+    def probe_congestion(self) -> bool:
+        """Return whether packets to or from most hosts of the links in use queue, or are lost."""
+        min_time, host = self._get_time() - MAX_SAMPLE_AGE, self.local.host
+        links = [link for link in self._pool.get_links() if link.used_at > min_time]
+        self._pool.runtime.rng.shuffle(links)
+        return is_majority_congested(
+            (link.peer.host, link.probe_congestion()) for link in links if link.peer.host != host
+        )
 
     def count_delivered_bytes(self) -> int:
         """Return the acknowledged bytes of all open links to other hosts. Each costs an ioctl."""

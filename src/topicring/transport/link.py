@@ -192,6 +192,9 @@ class Link:
         """Return how long the frames ahead of a body of `byte_count` have waited in the queue."""
         return self._queue.get_delay(byte_count, self._get_time()) if self._queue else 0.0
 
+    def probe_congestion(self) -> bool | None:
+        return self._connection.probe_congestion()
+
     def count_delivered_bytes(self) -> int:
         """Return the bytes that the remote host has acknowledged."""
         return self._connection.get_stream_offsets()[0]

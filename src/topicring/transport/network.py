@@ -43,6 +43,9 @@ class Connection(Protocol):
     def get_stream_offsets(self) -> tuple[int, int]:
         """Return the bytes that the other host has acknowledged so far, and those sent."""
 
+    def probe_congestion(self) -> bool | None:
+        """Return whether the path loses or queues packets; None if that is unknown."""
+
     def get_missing_bytes(self) -> int:
         """Return how much of a partly received frame is still to come."""
 

@@ -27,6 +27,7 @@ from topicring.transport.backlog import (
     adapt_unsent_limit,
     compute_poll_interval,
 )
+from topicring.transport.congestion import probe_congestion
 from topicring.transport.frames import LENGTH, LENGTH_BYTES, FrameReader, ProtocolError
 from topicring.transport.network import (
     KEEPALIVE_IDLE,
@@ -293,6 +294,9 @@ class _TlsConnection(TlsStream):
     def get_stream_offsets(self) -> tuple[int, int]:
         self._flush_frames()
         return self._sent_bytes - count_unacknowledged_bytes(self._transport), self._sent_bytes
+
+    def probe_congestion(self) -> bool | None:
+        return probe_congestion(self._transport)
 
     def get_missing_bytes(self) -> int:
         return self._reader.missing_bytes if self._reader and self._has_partial_frame else 0

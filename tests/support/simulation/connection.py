@@ -114,6 +114,9 @@ class SimulatedConnection:
     def get_stream_offsets(self):
         return self._acknowledged_bytes + self._transmitted_bytes, self._sent_bytes
 
+    def probe_congestion(self):
+        """The simulated network has no TCP."""
+
     def get_missing_bytes(self):
         shaped = self._remote._shaped
         return max(0, shaped[0][0] - self._remote._transmitted_bytes) if shaped else 0

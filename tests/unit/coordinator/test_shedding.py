@@ -194,3 +194,25 @@ async def test_local_lag_does_not_widen_a_search(monkeypatch):
     exchange = FakeExchange()
     exchange.endpoint.delays.default_factory = lambda: 0.6
     assert (await exchange.query(exchange.get_vector(3), 1, 2.0)).peers_contacted == 1
+
+
+@pytest.mark.parametrize("is_congested", [False, True])
+@run_in_virtual_time
+async def test_late_replies_in_a_congested_network_cause_no_further_searches(is_congested):
+    exchange = FakeExchange()
+    exchange.endpoint.delays.default_factory = lambda: 0.9
+    monitor = exchange.coordinator.admission.monitor
+    if is_congested:
+        monitor.record_congestion(monitor._runtime.get_time())
+    assert not (await exchange.query(exchange.get_vector(3), 1, 2.0)).missing
+    assert (len(exchange.endpoint.calls) == 1) == is_congested
+
+
+@run_in_virtual_time
+async def test_deadline_in_a_congested_network_is_an_overload():
+    exchange = FakeExchange()
+    exchange.endpoint.delays.default_factory = lambda: 0.9
+    monitor = exchange.coordinator.admission.monitor
+    monitor.record_congestion(monitor._runtime.get_time())
+    with pytest.raises(OverloadedError):
+        await exchange.query(exchange.get_vector(3), 1, 0.5)

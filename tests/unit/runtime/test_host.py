@@ -1,6 +1,8 @@
 import errno
+import resource
 from unittest import mock
 
+import psutil
 import pytest
 
 from topicring.runtime import host
@@ -32,3 +34,12 @@ def test_measurement_keeps_its_value_without_a_free_file_descriptor(measure):
     with mock.patch("builtins.open", side_effect=error), mock.patch("io.open", side_effect=error):
         actual = measure()
     assert actual == expected
+
+
+@pytest.mark.parametrize(("name", "field"), [("RLIMIT_AS", "vms"), ("RLIMIT_DATA", "data")])
+def test_total_memory_follows_a_resource_limit(monkeypatch, name, field):
+    usage, free_bytes = psutil.Process().memory_info(), 100 << 20
+    limits = {getattr(resource, name): getattr(usage, field) + free_bytes}
+    monkeypatch.setattr(psutil.Process, "memory_info", lambda _: usage)
+    monkeypatch.setattr(resource, "getrlimit", lambda key: (limits.get(key, -1), -1))
+    assert host.measure_total_memory() == usage.rss + free_bytes

@@ -26,7 +26,11 @@ from topicring.runtime.memory_budget import (
 from topicring.runtime.tasks import Signal
 from topicring.server.http.parsing import HEAD_END, Request, RequestParser, build_head_template
 from topicring.server.http.responses import Response, build_error_response, format_head
-from topicring.server.http.tcp_state import StallClock, has_unread_input, measure_receive_age
+from topicring.server.http.tcp_state import (
+    StallClock,
+    has_unread_input,
+    measure_receive_age,
+)
 from topicring.server.http.tls import TlsTransport
 from topicring.transport.sockets import count_unacknowledged_bytes, limit_connection_count
 
@@ -169,6 +173,9 @@ class Connection(asyncio.Protocol):
         if bound > age and self._may_have_later_input(request):
             age = bound
         return self._manager.stall_clock.add_suspend_duration(age)
+
+    def has_unacknowledged_bytes(self) -> bool:
+        return count_unacknowledged_bytes(self.transport) > 0
 
     def is_waiting_for_client(self) -> bool:
         """Return whether the client, rather than this peer, causes the current wait."""

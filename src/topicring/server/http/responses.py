@@ -40,6 +40,12 @@ encode_json = msgspec.json.Encoder().encode
 _MAX_UNMEASURED_HITS = MAX_RESULT_BYTES // MAX_PAYLOAD_BYTES
 
 
+class BackoffError(OverloadedError):
+    """A refusal with a `Retry-After` of its own."""
+
+    retry_after_seconds = RETRY_AFTER_SECONDS
+
+
 class Response(msgspec.Struct, frozen=True, gc=False):
     body: bytes
     status: int = 200
@@ -80,7 +86,10 @@ def _format_fields(
 
 def build_error_response(error: TopicringError) -> Response:
     if isinstance(error, OverloadedError):
-        return _build_refusal(str(error), error.reason)
+        seconds = (
+            error.retry_after_seconds if isinstance(error, BackoffError) else RETRY_AFTER_SECONDS
+        )
+        return _build_refusal(str(error), error.reason, seconds)
     headers = _JSON_HEADERS
     if isinstance(error, UnauthenticatedError):
         headers += (("WWW-Authenticate", "Bearer"),)
@@ -88,10 +97,10 @@ def build_error_response(error: TopicringError) -> Response:
 
 
 @functools.lru_cache(maxsize=16)
-def _build_refusal(message: str, reason: str | None) -> Response:
+def _build_refusal(message: str, reason: str | None, retry_after_seconds: int) -> Response:
     """Cached, because an overloaded peer sends the same few many thousand times a second."""
     error = OverloadedError(message, reason=reason)
-    headers = (*_JSON_HEADERS, ("Retry-After", str(RETRY_AFTER_SECONDS)))
+    headers = (*_JSON_HEADERS, ("Retry-After", str(retry_after_seconds)))
     return Response(encode_json(ErrorResponse(describe_error(error))), error.http_status, headers)
 
 

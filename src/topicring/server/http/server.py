@@ -38,6 +38,7 @@ from topicring.server.http.openapi import build_openapi
 from topicring.server.http.pacing import OperationPacer
 from topicring.server.http.parameters import get_bearer_token, parse_integer, parse_parameters
 from topicring.server.http.parsing import Request
+from topicring.server.http.read_window import ReadWindow
 from topicring.server.http.reads import ReadHandlers
 from topicring.server.http.responses import Response, build_error_response, encode_json
 from topicring.server.http.routing import Operation, RoutedRequest, Router
@@ -97,6 +98,9 @@ class HttpServer:
         self._is_encrypted = ssl_context is not None or is_behind_tls_proxy
         self._metrics = metrics = Metrics(peer)
         self._budget = peer.runtime.memory_budget
+        self._read_window = ReadWindow(
+            self._overload, peer.runtime.get_time, peer.endpoint.probe_congestion
+        )
         self.inspection = InspectionHandlers(peer, metrics, worker)
         self._operations = [
             *ReadHandlers(peer.manifest, peer.coordinator, metrics).list_operations(),
@@ -132,6 +136,7 @@ class HttpServer:
             await listener.close()
             await self._connections.shutdown(SHUTDOWN_TIMEOUT)
             await self._tasks.close()
+            self._read_window.close()
 
     def _handle_request(self, connection: Connection, request: Request) -> None:
         operations = self._router.find_operations(request.path)
@@ -170,12 +175,20 @@ class HttpServer:
         call.start_time = now
         self._start_call(call, body, now)
 
-    def _start_call(self, call: RoutedRequest, body: Body, now: float) -> None:
+    def _start_call(
+        self, call: RoutedRequest, body: Body, now: float, has_slot: bool = False
+    ) -> None:
         """Admit a request whose `body` is complete, and start it unless it is queued."""
         operation, call.body, call.body_bytes = call.operation, body, len(body)
         try:
             if len(body) > operation.max_body_bytes or not operation.request_type:
                 _check_body(operation, body)
+            needs_slot = operation.kind == "read" and not has_slot
+            if needs_slot and not self._read_window.try_admit_read(
+                call.connection, call.client, now
+            ):
+                self._tasks.spawn(self._start_in_turn(call, now))
+                return
             if operation.estimate_demand:
                 decode_body = operation.decode_body
                 if decode_body is None or (demand := decode_body(call)) is None:
@@ -194,12 +207,27 @@ class HttpServer:
         else:
             self._tasks.spawn(self._run_call(call))
 
+    async def _start_in_turn(self, call: RoutedRequest, arrival_time: float) -> None:
+        memory = Reservation(self._budget, call.client)
+        try:
+            memory.add_bytes(len(call.body))
+            await self._read_window.wait_for_slot(call.connection, call.client, call.timeout / 2)
+        except TopicringError as error:
+            self._finish_call(call, error)
+            return
+        finally:
+            memory.release()
+        now = self._runtime.get_time()
+        call.timeout -= now - arrival_time
+        self._start_call(call, call.body, now, has_slot=True)
+
     def _subtract_socket_wait(self, call: RoutedRequest) -> None:
         """A request may have waited in its socket while this process was paused or saturated."""
         if call.request_id:
             call.timeout -= call.connection.measure_request_age(call.request)
         elif self._overload.is_lagging():
-            call.timeout -= measure_receive_age(call.connection.transport)
+            age = measure_receive_age(call.connection.transport)
+            call.timeout = min(call.timeout, call.full_timeout - age)
             if call.timeout <= 0 and call.ticket is not None:
                 raise OverloadedError("the request's timeout passed before this peer could read it")
 
@@ -269,6 +297,10 @@ class HttpServer:
             response = outcome
         else:
             response = self._build_response(call, outcome)
+        if response.status < 400:
+            self._read_window.record_response(call.connection)
+        else:  # Its body is small.
+            self._read_window.discard_read(call.connection)
         duration, name = self._runtime.get_time() - call.start_time, call.operation.name
         if duration > self._slow_duration:
             response = self._slow_requests.log_request(call, response, duration)
