@@ -23,6 +23,7 @@ from topicring.runtime.host import (
 )
 from topicring.runtime.jobs import run_job
 from topicring.runtime.memory_budget import MemoryBudget
+from topicring.runtime.randomness import UnrepeatableRandom
 
 T = TypeVar("T")
 
@@ -78,7 +79,7 @@ class SystemRuntime:
 
     def __init__(self, max_memory_bytes: int | None = None) -> None:
         self.max_memory_bytes = max_memory_bytes
-        self.rng = random.Random()
+        self.rng: random.Random = UnrepeatableRandom()
         self.memory_budget = MemoryBudget(self.measure_available_memory, self.get_time)
         self._workers = ThreadPoolExecutor(_WORKER_COUNT, thread_name_prefix="worker")
         self._low_priority_worker = ThreadPoolExecutor(1, "low_priority", _lower_thread_priority)
