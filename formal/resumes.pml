@@ -24,7 +24,7 @@ byte behind;  /* Their monotonic clocks, and so their group clocks, have lost th
 byte stalled;  /* Their monotonic clocks have jumped, and they have not checked that yet. */
 byte stepped;  /* Their wall clocks have stepped, and they have not checked that yet. */
 byte set, linked;
-bool is_acknowledged;
+bool is_acknowledged, is_poll;
 bool is_alone;  /* No further voter may resume. */
 
 #if defined(WITHOUT_STALL_CHECK)
@@ -122,15 +122,22 @@ end:
         :: !IS_QUORUM(set) || (set & ~ACTIVE)
         :: else ->
             if
+            :: is_poll = true  /* By a member under a new id, which has no group clock. */
+            :: skip
+            fi;
+            if
             :: !is_acknowledged -> holders = set; is_acknowledged = true
 #ifndef WITHOUT_GROUP_CLOCK
-            :: (set & behind) && COUNT(set & ~behind) >= WITNESS_COUNT ->
+            :: !is_poll && (set & behind) && COUNT(set & ~behind) >= WITNESS_COUNT ->
                 expired = expired | (set & behind)
+#endif
+#ifndef WITHOUT_POLL_COMPARISON
+            :: is_poll && (set & behind) && (set & ~behind)  /* It does not count `behind`. */
 #endif
             :: else -> assert(set & holders || !holders)
             fi
         fi;
-        set = 0
+        set = 0; is_poll = false
     }
     od
 }

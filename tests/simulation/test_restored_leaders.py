@@ -12,6 +12,7 @@ from tests.support.simulation.script import run_script, skip_fence_check
 from tests.support.simulation.snapshot_steps import (
     SNAPSHOT_AGE,
     STALE_READ,
+    check_range_waits_for_holders,
     get_first_group,
     get_member_ids,
     read_repeatedly,
@@ -19,6 +20,7 @@ from tests.support.simulation.snapshot_steps import (
 )
 from topicring.raft.core import rules
 from topicring.raft.core.digests import build_entry
+from topicring.raft.core.local import LocalState
 
 
 async def snapshot_leader(controller, leader):
@@ -147,3 +149,44 @@ def test_restored_majority_loses_its_ids_to_voters_that_were_down_at_the_snapsho
         assert set(old_ids).isdisjoint(get_member_ids(restored))
 
     run_script(script, [5], request_rate=0.001, seed=seed)
+
+
+def run_restore_of_new_id(institution_count):
+    async def script(controller):
+        exchange = controller.exchange
+        (leader, restored, holder, *lagging), key = get_first_group(controller)
+        with controller.partition_nodes([restored], [leader, holder, *lagging]):
+            restored.reboot()
+            await exchange.wait_until(lambda: restored.replica and restored.replica.log._is_running)
+            old_ids = get_member_ids([restored])
+            snapshot = MemorySnapshot(exchange, restored, "unchanged")
+        await exchange.wait_until_converged()
+        assert get_member_ids([restored]) == old_ids
+        await asyncio.sleep(6)
+        for node in lagging:
+            node.kill()
+        await asyncio.sleep(5)
+        await controller.update_key(key, holder)
+        for node in (leader, holder):
+            node.host.pause(stop_clock=False)
+        snapshot.restore()
+        for node in lagging:
+            node.start()
+        await check_range_waits_for_holders(controller, key, [restored], [leader, holder], lagging)
+        assert get_member_ids([restored]) != old_ids
+
+    with skip_fence_check():
+        run_script(script, [5], request_rate=0.001, institution_count=institution_count)
+
+
+@pytest.mark.parametrize("institution_count", [0, 1], ids=["leases", "quorum reads"])
+def test_snapshot_from_before_its_id_had_heard_a_leader_forms_no_quorum(institution_count):
+    run_restore_of_new_id(institution_count)
+
+
+def test_such_a_snapshot_gives_a_stale_answer_if_it_may_act_as_a_voter():
+    with (
+        mock.patch.object(LocalState, "check_voter_request"),
+        pytest.raises(SimulationError, match=STALE_READ),
+    ):
+        run_restore_of_new_id(1)

@@ -306,6 +306,8 @@ class Server:
             return
         if self.node is not None and receiver_id not in (None, self.member_id):
             message = self.node.convert_misaddressed(message, self.now)
+        elif self.node is not None and isinstance(message, VoteRequest):
+            self.local.check_voter_request()
         if not (self.node and message and self._accept_message(sender_id, message, stamp)):
             return
         if isinstance(message, ShortAppend):

@@ -10,6 +10,7 @@ from topicring.protocol.raft_messages import Message
 from topicring.protocol.raft_state import DiskTrust, HardState, IdOrigin, Position, Tombstone
 from topicring.raft.core import rules
 from topicring.raft.core.decay import DecayingValue
+from topicring.raft.core.errors import IdExpiredError
 from topicring.raft.core.group_clock import GroupClock
 from topicring.raft.core.lease import LeaseHolder
 from topicring.raft.core.log import EntryLog
@@ -131,6 +132,15 @@ class LocalState:
             if self.id in configuration.get_voter_ids():
                 return configuration.get_member(self.id)
         return None
+
+    def check_voter_request(self) -> None:
+        """Call when another member addresses this id as a voter. Raises `IdExpiredError`.
+
+        Only a founder is a voter before it has heard a leader. Any other such id may be from a
+        memory snapshot, whose age no group clock can show.
+        """
+        if self.group_clock.offset is None and self.get_own_voter() is None:
+            raise IdExpiredError("it is addressed as a voter, but has never heard a leader")
 
     def get_next_id_origin(self) -> IdOrigin:
         """Return the origin of the id that replaces an expired one. It must not hide a reboot."""

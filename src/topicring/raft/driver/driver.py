@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import MemberId, PeerInfo
-from topicring.protocol.raft_messages import Append, Message, ShortAppend
+from topicring.protocol.raft_messages import Append, Message, ShortAppend, VoteRequest
 from topicring.protocol.raft_methods import Envelope, PollReply, VoterReport
 from topicring.protocol.raft_state import DiskTrust
 from topicring.raft.core.errors import IdExpiredError
@@ -238,6 +238,11 @@ class Driver:
         now = self._runtime.get_time()
         if not self._check_id(now):
             raise UnavailableError(UNCONFIRMED_ID)
+        try:
+            self._local.check_voter_request()
+        except IdExpiredError as error:
+            self._handle_failure(error)
+            raise UnavailableError(UNCONFIRMED_ID) from error
         position = self._local.promised_position
         digest = self._log.last_digest if position == self._log.last_position else 0
         return *position, self._local.group_clock.read_time(now), digest
@@ -296,6 +301,8 @@ class Driver:
             message = self._node.convert_misaddressed(envelope.message, now)
             if type(envelope.message) is Append:
                 self._last_contact = peer
+        elif type(message) is VoteRequest:
+            self._local.check_voter_request()
         if message is None or self._forks.accept_message(
             envelope.sender_id, message, envelope.stamp
         ):

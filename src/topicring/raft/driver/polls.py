@@ -18,6 +18,7 @@ from topicring.protocol.method import Method
 from topicring.protocol.raft_methods import POLL_VOTER, POLL_VOTER_WITH_DIGEST, PollReply
 from topicring.protocol.raft_state import Configuration
 from topicring.raft.core import rules
+from topicring.raft.core.group_clock import MAX_TIME_GAP
 from topicring.raft.core.local import LocalState
 from topicring.raft.driver.messenger import Messenger
 from topicring.runtime.environment import Runtime
@@ -42,10 +43,18 @@ class _Poll:
     started_at: float
     positions: dict[MemberId, tuple[int, int]] = field(default_factory=dict)
     digests: dict[MemberId, int] = field(default_factory=dict)  # Of the entries at `positions`.
+    clock_offsets: dict[MemberId, float] = field(default_factory=dict)  # Of their group clocks.
     unasked_ids: list[MemberId] = field(default_factory=list)
     pending_count: int = 0
     is_ranking: bool = False
     timer: asyncio.TimerHandle | None = None
+
+    def drop_voters_behind(self) -> None:
+        """A member under a new id has no group clock, so it compares those of the voters."""
+        min_offset = max(self.clock_offsets.values()) - MAX_TIME_GAP
+        for voter_id, offset in self.clock_offsets.items():
+            if offset < min_offset:
+                self.positions.pop(voter_id, None)
 
 
 @dataclass(frozen=True, slots=True)
@@ -174,6 +183,9 @@ class VoterPoller:
             poll.positions[voter_id] = result[:2]
             if len(result) == 4:
                 poll.digests[voter_id] = result[3]
+            if result[2] is not None:
+                poll.clock_offsets[voter_id] = result[2] - self._runtime.get_time()
+                poll.drop_voters_behind()
         elif poll.unasked_ids:
             self._ask_other_voters(poll)
         self._advance_poll(poll)

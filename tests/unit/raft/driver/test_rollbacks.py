@@ -55,3 +55,18 @@ def test_entry_that_does_not_follow_the_applied_state_is_not_applied():
     with pytest.raises(InvariantError, match="does not follow"):
         applier.apply_batch()
     assert not machine.commands
+
+
+@run_in_simulation
+async def test_member_without_a_group_clock_counts_no_voter_that_is_far_behind(cluster):
+    await cluster.found_group()
+    (reader,) = await cluster.add_learners(1)
+    await cluster.wait_until_converged()
+    cluster.fabric.add_partition(Partition(frozenset({"p6"}), frozenset({"p1", "p2"})))
+    reader.drive.watermarks.clear()
+    await reader.restart()
+    await reader.poll_voters()
+    *position, group_time, digest = cluster[3].log.handle_poll()
+    cluster[3].log.handle_poll = mock.Mock(return_value=(*position, group_time - 25, digest))
+    with pytest.raises(UnavailableError):
+        await reader.poll_voters()
