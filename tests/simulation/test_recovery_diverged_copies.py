@@ -22,17 +22,23 @@ def harness(monkeypatch):
     return RecoveryHarness(0, monkeypatch)
 
 
-async def quarantine_diverged_copies(harness, resumed, paused):
-    """Leave one rolled-back voter as the only member of the group."""
-    survivor, *lost = sort_leader_last(resumed)
+def list_origins(nodes):
+    return [list(node.peer.membership.quarantine.origins.values()) for node in nodes]
+
+
+async def stop_both_histories(harness, resumed, paused):
+    """Each rolled-back voter leads and quarantines its copy. Return the one that then survives."""
     resume_nodes(paused)
-    stores = [node.peer.membership.quarantine for node in paused]
-    await harness.wait_until(
-        lambda: any(CopyOrigin.DIVERGED in store.origins.values() for store in stores), 0.001
-    )
-    harness.destroy_nodes(lost)
-    await asyncio.sleep(15)
-    return survivor
+    await harness.wait_until(lambda: list_origins(resumed) == [[CopyOrigin.DIVERGED]] * 3)
+    await asyncio.sleep(30)
+    group_id = paused[0].replica.identity.group_id
+    members = [
+        n for n in (*resumed, *paused) if n.replica and n.replica.identity.group_id == group_id
+    ]
+    assert not any(node.is_ready or node.is_leader for node in members)
+    assert list_origins(paused) == [[], []]
+    harness.destroy_nodes(resumed[1:])
+    return resumed[0]
 
 
 async def leave_one_copy_of_each_history(harness, resumed, paused):
@@ -58,7 +64,7 @@ def test_recovery_prefers_a_diverged_copy_to_a_later_term_without_writes(harness
     @harness.run_test
     async def run_steps():
         resumed, paused, expected_keys = await roll_back_majority(harness)
-        survivor = await quarantine_diverged_copies(harness, resumed, paused)
+        survivor = await stop_both_histories(harness, resumed, paused)
         await harness.recover_ranges(survivor)
         await harness.wait_until(lambda: all(node.is_ready for node in (survivor, *paused)))
         assert get_keys(harness.get_groups()[0][0]) == expected_keys, "open bug"
@@ -82,11 +88,14 @@ def test_operator_chooses_if_the_later_term_has_writes_too(harness, is_diverged_
         resumed, paused, diverged_keys = await roll_back_majority(harness)
         later_keys = await register_later_rows(harness, resumed[0], write_count=1)
         assert set(later_keys) - set(diverged_keys)
-        survivor = await quarantine_diverged_copies(harness, resumed, paused)
+        interval = paused[0].replica.state.interval
+        survivor = await stop_both_histories(harness, resumed, paused)
         await recover_after_refusal(survivor, paused if is_diverged_kept else [survivor])
         await harness.wait_until(lambda: all(node.is_ready for node in (survivor, *paused)))
         expected_keys = diverged_keys if is_diverged_kept else later_keys
-        assert get_keys(harness.get_groups()[0][0]) == expected_keys
+        # The survivor has joined the other group, which imports the keys if its copy is kept.
+        keys = [key for key in get_keys(harness.get_groups()[0][0]) if key in interval]
+        assert keys == expected_keys
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -113,11 +122,13 @@ def test_restarted_member_keeps_acknowledged_entries_that_its_leader_lacks(harne
     async def run_steps():
         resumed, paused, _ = await roll_back_majority(harness, write_count=2)
         await register_later_rows(harness, resumed[0], write_count=5)
+        position = paused[0].replica.log.last_position
         resume_nodes(paused)
         await restart_nodes(paused)
         await asyncio.sleep(15)
-        origins = [list(node.peer.membership.quarantine.origins.values()) for node in paused]
-        assert origins == [[CopyOrigin.DIVERGED]] * 2
+        assert list_origins(resumed) == [[CopyOrigin.DIVERGED]] * 3
+        assert list_origins(paused) == [[], []]
+        assert all(node.replica.log.last_position == position for node in paused)
 
 
 async def evict_request_records(harness, node, monkeypatch):
