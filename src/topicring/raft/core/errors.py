@@ -12,13 +12,13 @@ class InvariantError(Exception):
 
 
 class StateRollbackError(Exception):
-    """This id or its leader lacks entries that it must have, as after a memory snapshot.
+    """This log lacks entries that it must have, or has others there, as after a memory snapshot.
 
     The id must end. Its log is not reused: a leader may have rewritten entries of its own term.
     """
 
     def __init__(self, position: tuple[int, int]) -> None:
-        super().__init__(f"it or its leader has lost the entry at (term, index) {position}")
+        super().__init__(f"its log differs from what its group has at (term, index) {position}")
         self.position = position
 
 

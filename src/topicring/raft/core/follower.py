@@ -315,13 +315,11 @@ class Follower:
     def _check_conflict(self, append: Append, index: int) -> None:
         """Raise `StateRollbackError` if this copy has to give way. It is never truncated.
 
-        Its entry at `index` may be acknowledged. So it stays, and the next status ends the leader,
-        unless a later term has come at least as far without that entry.
+        Its entry at `index` may be acknowledged. If it is committed or of the leader's term, the next
+        status ends the leader. Otherwise this member waits until a majority has committed without it.
         """
         term = self._local.log.get_term(index)
-        is_committed = index <= self.get_committed_index()
-        leader_index = append.acknowledged_index if is_committed else append.commit_index
-        if term != append.term and leader_index >= index:
+        if term != append.term and self.get_committed_index() < index <= append.commit_index:
             raise StateRollbackError((term, index))
 
     def _append_entries(self, entries: tuple[Entry, ...]) -> None:

@@ -282,12 +282,7 @@ class Leader:
         if (
             status.round > self._sender.round
             or status.appended_index > local.log.last_index
-            or (
-                entry is not None
-                and rules.lacks_required_entry(local.log, entry)
-                # Otherwise the follower gives way: `Follower._check_conflict`.
-                and (entry.term == local.term or local.acknowledged_index < entry.index)
-            )
+            or (entry is not None and rules.lacks_required_entry(local.log, entry))
         ):
             raise StateRollbackError(
                 (entry.term, entry.index) if entry else (status.term, status.appended_index)

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.raft.group import Group
-from topicring.protocol.raft_messages import Ack, Append, Status
+from topicring.protocol.raft_messages import Ack, Status
 from topicring.protocol.raft_state import Configuration, Entry, SnapshotPoint
 from topicring.raft.core.digests import build_entry
 from topicring.raft.core.errors import InvariantError, StateRollbackError
@@ -137,7 +137,7 @@ def test_leader_counts_no_ack_of_an_entry_that_it_has_forgotten():
 
 
 def elect_leader_without_write():
-    """Voter 3 forgets a write, and elects one of 3, 4 and 5. No append of that term arrives."""
+    """Voter 3 forgets a write, and forms a majority with 4 and 5, while the holder 2 is cut off."""
     group = start_group(5)
     group[4].close()
     group[5].close()
@@ -151,19 +151,42 @@ def elect_leader_without_write():
     resume_member()
     group[4].start()
     group[5].start()
-    group.intercept_messages(lambda _, receiver_id, m: type(m) is Append and receiver_id != 2)
-    group.run_until(lambda: any(server.node.leader for server in group.running))
-    return group, next(server for server in group.running if server.node.leader)
+    group.run_until(lambda: group.leader)
+    return group
 
 
-def test_leader_of_a_later_term_gives_way_until_it_has_acknowledged_an_entry():
-    group, leader = elect_leader_without_write()
-    position = group[2].log.last_position
+@pytest.mark.parametrize("has_later_write", [False, True])
+def test_holder_of_a_forgotten_write_stops_the_later_term_and_keeps_its_log(has_later_write):
+    group = elect_leader_without_write()
+    leader, position = group.leader, group[2].log.last_position
+    if has_later_write:
+        group.commit_write(b"later")
     group.heal_partitions()
-    group.run_for(1)
+    group.run_for(60)
+    assert group.leader is None
     assert group[2].has_copy and list_commands(group[2]) == [b"acknowledged"]
     # A position of the leader's term would refuse the only log with the write.
     assert not leader.has_copy and leader.tombstone.min_position == position
+
+
+def test_uncommitted_entry_of_a_restored_leader_is_quarantined_and_not_truncated():
+    group = start_group(5)
+    group.checker.is_enabled, group.has_memory_snapshots = False, True
+    resume_leader = group[1].take_memory_snapshot()
+    group.isolate_members(5)
+    group.commit_write(b"acknowledged")
+    group.heal_partitions()
+    group.isolate_members(1, 5)
+    resume_leader()
+    group[1].propose(b"other")
+    group.run_until(lambda: list_commands(group[5]) == [b"other"])
+    group[1].crash()
+    group.isolate_members(5)
+    group.run_until(lambda: group.leader)
+    group.heal_partitions()
+    group.run_until(lambda: not group[5].has_copy)
+    assert list_commands(group[5]) == [b"other"]
+    assert list_commands(group.leader) == [b"acknowledged"]
 
 
 def test_pulled_entries_do_not_continue_a_log_with_another_digest():
