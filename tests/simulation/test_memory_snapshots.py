@@ -7,6 +7,7 @@ from unittest import mock
 
 import pytest
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.election_operator import wait_for_election
 from tests.support.simulation.memory_snapshot import CLOCK_MODES, MemorySnapshot
 from tests.support.simulation.scheduler import SimulationError
@@ -271,3 +272,8 @@ def test_restored_voter_of_three_does_not_vote_twice_in_one_term(clock_mode, see
         restored.host.synchronize_wall_clock()
 
     run_script(script, [3], request_rate=0.001, seed=seed)
+
+
+@mark_open_bug("bug 10.10: slow clocks measure the age as under 15 s", STALE_READ)
+def test_snapshot_whose_age_is_within_the_drift_of_15_s_is_detected():
+    run_restore_of_one_voter(1, "unchanged", age=15.1)

@@ -315,8 +315,8 @@ class Follower:
     def _check_conflict(self, append: Append, index: int) -> None:
         """Raise `StateRollbackError` if this copy has to give way. It is never truncated.
 
-        Its entry at `index` may be acknowledged. If it is committed or of the leader's term, the next
-        status ends the leader. Otherwise this member waits until a majority has committed without it.
+        Its entry at `index` may be acknowledged. If that is committed or of the leader's term, the
+        next status ends the leader. Otherwise it waits until a majority has committed without it.
         """
         term = self._local.log.get_term(index)
         if term != append.term and self.get_committed_index() < index <= append.commit_index:

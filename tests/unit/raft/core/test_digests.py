@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.raft.group import Group
-from topicring.protocol.raft_messages import Ack, Status
+from topicring.protocol.raft_messages import Ack, Append, Status, VoteRequest
 from topicring.protocol.raft_state import Configuration, Entry, SnapshotPoint
 from topicring.raft.core.digests import build_entry
 from topicring.raft.core.errors import InvariantError, StateRollbackError
@@ -167,6 +167,33 @@ def test_holder_of_a_forgotten_write_stops_the_later_term_and_keeps_its_log(has_
     assert group[2].has_copy and list_commands(group[2]) == [b"acknowledged"]
     # A position of the leader's term would refuse the only log with the write.
     assert not leader.has_copy and leader.tombstone.min_position == position
+
+
+def test_rolled_back_leader_of_a_later_term_votes_for_the_log_that_ended_it():
+    group = start_group(5)
+    group.checker.is_enabled, group.has_memory_snapshots = False, True
+    restored = [group[3], group[4], group[5]]
+    resume_functions = [server.take_memory_snapshot() for server in restored]
+    for _ in range(5):
+        group.commit_write(b"acknowledged")
+    group.run_for(1)
+    group[1].crash()
+    for resume_member in resume_functions:
+        resume_member()
+    group.intercept_messages(
+        lambda sender_id, receiver_id, message: (
+            (type(message) is Append and receiver_id > 2)
+            or (type(message) is VoteRequest and sender_id == 2)
+        )
+    )
+    group.run_until(lambda: sum(server.has_copy for server in restored) == 2)
+    group[1].start()
+    group.intercept_messages(lambda *_: False)
+    for server in restored:
+        if server.has_copy:
+            server.expire_id()  # Now an election needs the vote of every peer.
+    group.run_until(lambda: group.leader, 60)
+    assert list_commands(group.leader) == [b"acknowledged"] * 5
 
 
 def test_uncommitted_entry_of_a_restored_leader_is_quarantined_and_not_truncated():

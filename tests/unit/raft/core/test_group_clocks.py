@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.raft.group import Group
 from topicring.raft.core.group_clock import MAX_TIME_GAP
 
@@ -104,3 +105,22 @@ def test_lagging_follower_takes_no_short_append_from_a_restored_leader():
     group[1].propose(b"other", is_routine=True)
     group.run_for(0.1)
     assert group[4].log.last_index == group[5].log.last_index == last_index
+
+
+@mark_open_bug("bug 10.10: a founder has no group clock before it has heard a leader")
+def test_snapshot_of_a_founder_from_before_its_first_leader_forms_no_quorum():
+    group = Group(5, get_institution=lambda _: "one")
+    group[3].start()
+    resume_founder = group[3].take_memory_snapshot()
+    group.start().run_for(10)
+    for member_id in (4, 5):
+        group[member_id].close()
+    group.commit_write()
+    group.run_for(MAX_TIME_GAP + 1)
+    group.checker.is_enabled = False
+    group.isolate_members(1, 2)
+    resume_founder()
+    lagging = [group[4], group[5]]
+    for server in lagging:
+        server.start()
+    assert not group.run_for(30, lambda: any(server.is_leader for server in lagging)), "open bug"
