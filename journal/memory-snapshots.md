@@ -52,4 +52,6 @@ Each of these also needs the other holders of the write to be silent:
 
 `recover` also compares logs that end at the same position by their last requests. Each such survivor replays its log once for that.
 
+The reset after 7 s was [a bug](bugs/bug-10.2-restored-leader-serves-stale.md). [Digests](log-digests.md) have since replaced it, and shortened this list.
+
 **Tests.** `tests/simulation/test_memory_snapshots.py`, `tests/unit/raft/core/test_memory_snapshots.py`, `tests/faults/test_member_ids.py`, `formal/resumes.pml`.
