@@ -106,7 +106,7 @@ def test_peer_without_a_group_is_confirmed_by_a_leader_that_it_reaches(monkeypat
         assert "--unconfirmed" in run_command(directory, groupless, "revoke", expected_exit_code=1)
 
 
-def test_status_demands_a_replacement_after_a_retirement_without_a_list(monkeypatch):
+def test_status_demands_renew_after_a_retirement_without_a_list(monkeypatch):
     retire_root = replacement.retire_root
 
     def retire_without_list(authority):
@@ -123,6 +123,7 @@ def test_status_demands_a_replacement_after_a_retirement_without_a_list(monkeypa
 
         with monkeypatch.context() as patch:
             patch.setattr(replacement, "retire_root", retire_without_list)
-            assert "must run `topicring replace-root`" in replace_root()
-        status = replace_root()
-        assert peer.name in status and "replace-root" not in status
+            assert "must run `topicring renew`" in replace_root()
+        run_command(directory, peer, "renew")
+        status = CliRunner().invoke(main, ["status", "--url", peer.url]).stdout
+        assert peer.name in status and "topicring renew" not in status

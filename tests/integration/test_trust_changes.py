@@ -15,7 +15,7 @@ import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
-from tests.support.cluster_commands import is_ready, is_token_refused
+from tests.support.cluster_commands import fetch_status, is_ready, is_token_refused
 from tests.support.institutions import create_institution
 from tests.support.open_bugs import mark_open_bug
 from tests.support.trust_commands import run_command
@@ -147,6 +147,21 @@ def test_every_voter_has_a_revocation_when_the_command_returns(monkeypatch):
         assert receiver_names == {peer.name for peer in cluster.peers}
         cluster.kill_peer(stopped.name)
         assert "the 1 voters that did not confirm" in run_command(*arguments)
+
+
+def test_revoked_voters_that_no_informed_peer_reaches_are_told_by_the_command(monkeypatch):
+    with LocalCluster(peers=4) as cluster:
+        first, *running, stopped = cluster.peers
+        cluster.kill_peer(stopped.name)
+
+        async def kill_informed_peer(_):
+            cluster.kill_peer(first.name)
+
+        monkeypatch.setattr(TrustSession, "exchange_revocations", kill_informed_peer)
+        options = (f"--peer={peer.name}" for peer in (*running, stopped))
+        output = run_command(cluster.exchange_dir, first, "revoke", "--force", *options)
+        assert f"did not answer: {stopped.name}." in output
+        assert all(fetch_status(peer).revoked for peer in running)
 
 
 def test_finish_retires_no_root_that_it_has_not_checked(monkeypatch):

@@ -18,7 +18,7 @@ from topicring.cli.operator_options import (
 from topicring.cli.trust_session import TrustSession, open_session
 from topicring.model.descriptor import validate_publisher
 from topicring.model.errors import InvalidRequestError, TopicringError, UnavailableError
-from topicring.model.ring import COPY_COUNT, generate_id
+from topicring.model.ring import COPY_COUNT, PeerInfo, generate_id
 from topicring.model.worker_names import get_credential_name
 from topicring.server.revocations import RESERVATION_LIFETIME, Reservation
 from topicring.trust.authority import Authority
@@ -118,14 +118,22 @@ def revoke_access(
     else:
         try:
             delivery = _deliver_revocations(authority, address, allows_unconfirmed)
-            peer_name, unconfirmed_count = asyncio.run(delivery)
+            peer_name, unconfirmed_peers = asyncio.run(delivery)
         except TopicringError as error:
             raise UnavailableError(
                 f"the revocation list is saved but not delivered: {error}. "
                 "Run the command again, with another --via if needed."
             ) from error
+        covers_peer = authority.read_revocations().covers_peer
+        revoked_names = [p.name for p in unconfirmed_peers if covers_peer(p.name, p.institution)]
+        if revoked_names:
+            click.echo(
+                f"These revoked voters did not answer: {', '.join(sorted(revoked_names))}. If a "
+                "majority of a group runs out of reach, it keeps serving until it is stopped.",
+                err=True,
+            )
         outcome = f"Peer {peer_name} enforces it, and so does every voter."
-        if unconfirmed_count:
+        if unconfirmed_count := len(unconfirmed_peers) - len(revoked_names):
             outcome = (
                 f"Peer {peer_name} enforces it, and spreads it to the {unconfirmed_count:,} voters "
                 "that did not confirm it."
@@ -274,8 +282,8 @@ async def _check_ranges(
 
 async def _deliver_revocations(
     authority: Authority, address: str, allows_unconfirmed: bool
-) -> tuple[str, int]:
-    """Return the name of the peer at `address`, and the number of voters without the list."""
+) -> tuple[str, list[PeerInfo]]:
+    """Return the name of the peer at `address`, and the voters that may lack the list."""
     async with open_session(authority, [address], allows_unconfirmed) as session:
         await session.exchange_revocations()
         if session.ring_id is None:

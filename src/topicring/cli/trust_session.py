@@ -31,6 +31,7 @@ from topicring.server.renewals import (
 )
 from topicring.server.revocations import OFFER_REVOCATIONS, RESERVE_REVOCATIONS, Reservation
 from topicring.transport.endpoint import Endpoint
+from topicring.transport.hello import describe_revocation
 from topicring.trust import certificates
 from topicring.trust.authority import Authority
 from topicring.trust.founding_ticket import discard_ticket
@@ -38,7 +39,7 @@ from topicring.trust.renewal import Renewer
 from topicring.trust.replacement import record_receipt
 from topicring.trust.revocation import RevocationList, unite_lists
 from topicring.trust.ring_file import RING_FILE, RingFile, read_ring_file, write_ring_file
-from topicring.trust.roots import verify_revocations
+from topicring.trust.roots import is_closing_list, verify_revocations
 from topicring.trust.signing import DECODE_ERRORS
 
 _CALL_TIMEOUT = 10.0
@@ -103,9 +104,10 @@ class TrustSession:
         roots, peer = self._authority.roots, self.peer
         signed_lists = await self._send_offer(peer, OFFER_REVOCATIONS, [*offer])
         lists = [roots.last_retirement.revocations or RevocationList()]
+        is_closed = is_closing_list(self._authority.read_signed_revocations(), roots)
         for signed_list in signed_lists:
             with suppress(UnauthenticatedError):  # The peer has it from before a retirement.
-                lists.append(verify_revocations(signed_list, roots))
+                lists.append(verify_revocations(signed_list, roots, is_closed=is_closed))
         return unite_lists(lists)
 
     async def exchange_revocations(self) -> RevocationList:
@@ -120,32 +122,29 @@ class TrustSession:
             raise UnavailableError(f"peer {peer.name} rejected the list's signature or format")
         return enforced
 
-    async def spread_revocations(self) -> int:
-        """Hand the directory's list to every voter, and return how many have not confirmed it.
+    async def spread_revocations(self) -> list[PeerInfo]:
+        """Hand the directory's list to every voter, and return those that have not confirmed it.
 
         Leaders check each write's token, so no range whose voters have confirmed accepts one.
+        Revoked voters get the list too: if the ring cannot reach them, they could keep serving.
         """
-        offer, revocations = (
-            self._authority.export_revocations(),
-            self._authority.read_revocations(),
-        )
+        offer = self._authority.export_revocations()
         members = (member for record in self.records for member in record.members)
-        pending = {
-            peer
-            for peer in (member.peer for member in members if member.is_voter)
-            if peer.name != self.peer.name
-            and not revocations.covers_peer(peer.name, peer.institution)
-        }
+        pending = {m.peer for m in members if m.is_voter and m.peer.name != self.peer.name}
 
         async def visit_peer(peer: PeerInfo) -> None:
-            with suppress(TopicringError):
+            try:
                 await self._send_offer(peer, OFFER_REVOCATIONS, offer)
-                pending.remove(peer)
+            except TopicringError as error:
+                # A peer that learns of its revocation closes the link, and refuses the retry.
+                if describe_revocation(peer.name) not in str(error):
+                    return
+            pending.remove(peer)
 
         with suppress(TimeoutError):
             async with asyncio.timeout(_CALL_TIMEOUT):
                 await _visit_peers(list(pending), visit_peer)
-        return len(pending)
+        return list(pending)
 
     async def offer_limits(self) -> None:
         await self._offer_institutions(self._renewer.list_limit_offers())
@@ -253,6 +252,11 @@ class TrustSession:
 
     async def renew_peers(self, is_forced: bool) -> RenewalReport:
         revocations, renewer = await self.exchange_revocations(), self._renewer
+        roots = self._authority.roots
+        if roots.accepts_retired_lists and self._is_confirmed and not self._authority.institution:
+            # The directory's list now includes those of the retired key.
+            self._authority.revoke(token_ids=[roots.closing_entry])
+            await self.exchange_revocations()
         await self.offer_limits()
         is_replacing_root = len(self._authority.roots.current.roots) > 1
         if is_replacing_root and self._authority.institution:

@@ -68,11 +68,11 @@ class RenewalService:
         endpoint.register(INSTALL_CERTIFICATE, self._handle_certificate)
 
     def get_retired_key_warning(self) -> str | None:
-        if not self._verifier.roots.accepts_retired_lists:
+        if self._verifier.has_closing_list or not self._verifier.roots.accepts_retired_lists:
             return None
         return (
             "a key that release 0.4.0 retired can still revoke tokens, peers and institutions; the "
-            "administrator must run `topicring replace-root`, and then again with --finish"
+            "administrator must run `topicring renew`"
         )
 
     async def publish_changes(self) -> None:

@@ -10,7 +10,7 @@ from topicring.model.errors import UnauthenticatedError
 from topicring.protocol.method import Method, Sender
 from topicring.transport.endpoint import Endpoint
 from topicring.trust.revocation import RevocationList, RevocationSet, unite_lists
-from topicring.trust.roots import verify_revocations
+from topicring.trust.roots import is_closing_list, verify_revocations
 from topicring.trust.tokens import TokenVerifier
 
 logger = logging.getLogger(__name__)
@@ -61,11 +61,13 @@ class RevocationEnforcer:
         return enforced_lists
 
     def _merge_lists(self, signed_lists: list[bytes]) -> list[bytes]:
+        roots = self._verifier.roots
+        self._verifier.has_closing_list |= any(is_closing_list(s, roots) for s in signed_lists)
+        is_closed = self._verifier.has_closing_list
         for signed_list in signed_lists:
             try:
-                self._set.add_list(
-                    signed_list, verify_revocations(signed_list, self._verifier.roots)
-                )
+                revocations = verify_revocations(signed_list, roots, is_closed=is_closed)
+                self._set.add_list(signed_list, revocations)
             except UnauthenticatedError as error:
                 logger.warning("ignored a revocation list: %s", error)
         retired_union = self._verifier.roots.last_retirement.revocations

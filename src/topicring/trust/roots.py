@@ -75,6 +75,14 @@ class RootHistory:
         """Whether a retirement without `revocations` has left a retired key able to revoke."""
         return self.last_retirement.roots[0].number < self.current.roots[0].number
 
+    @property
+    def closing_entry(self) -> str:
+        """In a list of a current key, it ends the lists of keys that `accepts_retired_lists` left.
+
+        A further root update could not do that: two copies of a directory might sign rival ones.
+        """
+        return f"closed-root:{self.current.roots[0].number - 1}"
+
     def add_updates(self, signed_updates: Iterable[str]) -> "RootHistory":
         """Return the history with those of `signed_updates` that continue it, in any order."""
         unknown = sorted(set(signed_updates).difference(self.signed_updates))
@@ -122,16 +130,26 @@ class RootHistory:
 
 
 def verify_revocations(
-    signed_list: bytes, roots: RootHistory, *, is_local: bool = False
+    signed_list: bytes, roots: RootHistory, *, is_local: bool = False, is_closed: bool = False
 ) -> RevocationList:
     """Decode `signed_list`; empty bytes stand for version 0. Raises `UnauthenticatedError`.
 
     Only a directory's own file stays valid once an update has replaced the lists of its key.
+    `is_closed` states that the caller has a list for which `is_closing_list` is true.
     """
     if not signed_list:
         return RevocationList()
-    first_sequence = 0 if is_local else roots.last_retirement.sequence
+    first_sequence = 0 if is_local else -1 if is_closed else roots.last_retirement.sequence
     revocations, signer = roots.verify_document(
         signed_list, RevocationList, "revocation-list", first_sequence
     )
     return revocations.restrict_to(signer)
+
+
+def is_closing_list(signed_list: bytes, roots: RootHistory) -> bool:
+    """Return whether the administrator has signed `closing_entry` with a current key."""
+    with suppress(UnauthenticatedError):
+        if roots.accepts_retired_lists:
+            revocations = verify_revocations(signed_list, roots, is_closed=True)
+            return roots.closing_entry in revocations.token_ids  # No institution can sign it.
+    return False

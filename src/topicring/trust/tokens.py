@@ -56,6 +56,7 @@ def decode_token(token: str, roots: RootHistory, *, accepts_retired: bool = Fals
 class TokenVerifier:
     def __init__(self, roots: RootHistory) -> None:
         self.revocations = RevocationList()
+        self.has_closing_list = False  # As in `roots.is_closing_list`.
         # By institution. `on_newer_limits` gets the certificate of a token that is ahead of it.
         self.institution_limits: dict[str, certificates.InstitutionLimits] = {}
         self.on_newer_limits: Callable[[bytes], object] = lambda _: None

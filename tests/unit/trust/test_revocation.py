@@ -16,6 +16,7 @@ from topicring.trust import replacement
 from topicring.trust.admission import accept_admission, admit_institution, request_admission
 from topicring.trust.authority import Authority
 from topicring.trust.revocation import RevocationList, RevocationSet
+from topicring.trust.roots import is_closing_list
 from topicring.trust.tokens import Claims
 
 
@@ -133,6 +134,31 @@ def test_retired_key_revokes_nothing_new_and_its_revocations_stay(authority, tmp
     RevocationEnforcer(verifier, mock.Mock(), gossip)
     _, merge_lists = gossip.watch_set.call_args.args
     assert merge_lists([stolen.read_signed_revocations()]) == []
+    assert verifier.revocations.peer_names == {"earlier"}
+
+
+@pytest.mark.parametrize("is_one_offer", [False, True])
+def test_closing_entry_of_only_a_current_key_ends_the_lists_of_a_key_that_0_4_retired(
+    authority, tmp_path, is_one_offer
+):
+    authority.revoke(peer_names=["earlier"])
+    stolen = Authority.load(shutil.copytree(authority.directory, tmp_path / "stolen"))
+    replacement.introduce_root(authority)
+    replacement.retire_root(authority)
+    remove_retirement_list(authority)
+    entry = authority.roots.closing_entry
+    stolen.revoke(token_ids=[entry], peer_names=["later"])
+    assert not is_closing_list(stolen.read_signed_revocations(), authority.roots)
+    authority.revoke(token_ids=[entry])
+    verifier, gossip = authority.issue_peer("oslo").create_token_verifier(), mock.Mock()
+    RevocationEnforcer(verifier, mock.Mock(), gossip)
+    _, merge_lists = gossip.watch_set.call_args.args
+    offer = [stolen.read_signed_revocations()]
+    if is_one_offer:
+        offer.append(authority.read_signed_revocations())
+    else:
+        merge_lists([authority.read_signed_revocations()])
+    assert merge_lists(offer) == [authority.read_signed_revocations()]
     assert verifier.revocations.peer_names == {"earlier"}
 
 
