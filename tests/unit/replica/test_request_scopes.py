@@ -1,5 +1,7 @@
 """Scoped records beside the stored commands of protocol version 4."""
 
+import itertools
+
 import msgspec
 import pytest
 
@@ -84,3 +86,18 @@ def test_administrators_cancellation_reports_what_a_publisher_has_written(is_reg
         group.reload_snapshot()
     outcomes = group.apply_command(build_scoped_write(build_write(1, ROWS)))
     assert outcomes == first_outcomes + bytes([RowOutcome.CONFLICT] * 6)
+
+
+@pytest.mark.parametrize("is_registration", [True, False])
+def test_cancellations_in_any_order_report_the_writes_of_their_scope(is_registration):
+    build_write = build_registration if is_registration else build_deletion
+    cancellation = msgspec.structs.replace(
+        build_deletion(1, ROWS, NO_PUBLISHER), cancels_registration=is_registration
+    )
+    for publishers in itertools.product(["alice", "bob", None], repeat=3):
+        group = Group()
+        group.apply_command(build_scoped_write(build_write(1, ROWS.take(range(4)))))
+        for publisher in publishers:
+            outcomes = group.apply_command(build_scoped_write(cancellation, publisher))
+            expected = RowOutcome.ABSENT if publisher == "bob" else RowOutcome.CONFLICT
+            assert list(outcomes) == [expected] * 4 + [RowOutcome.ABSENT] * 6, publishers

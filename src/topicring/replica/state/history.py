@@ -197,11 +197,7 @@ class RequestHistory:
         """
         if not (parts := self._find_parts(write.request_key[:SCOPE_OFFSET])):
             return None
-        if not write.is_scope_unknown:
-            scopes = b"", write.scope
-            parts = [
-                (r, part) for r, part in parts if r.request_keys[part][SCOPE_OFFSET:] in scopes
-            ]
+        parts = _select_matching_parts(parts, write)
         outcomes = np.full(write.row_count, NOT_APPLIED, np.uint8)
         for records in _find_part_records(parts, write.keys):
             digests = decode_digests(write.get_digests(), records.key_indices)
@@ -214,10 +210,12 @@ class RequestHistory:
     def find_written_keys(self, cancellation: Write) -> NDArray[np.bool_]:
         """Return for each key whether its request id has a record that is no cancellation.
 
-        This covers every scope, like the effect of an administrator's cancellation.
+        This covers the scopes whose writes `cancellation` stops: all, for an administrator's.
         """
         is_written = np.zeros(cancellation.row_count, np.bool_)
         parts = self._find_parts(cancellation.request_key[:SCOPE_OFFSET])
+        if cancellation.scope:
+            parts = _select_matching_parts(parts, cancellation)
         for records in _find_part_records(parts, cancellation.keys):
             digests = decode_digests(cancellation.get_digests(), records.key_indices)
             is_written[records.key_indices[records.digests != digests]] = True
@@ -384,6 +382,13 @@ class RequestHistory:
 
     def _exceeds_limits(self, request_limit: int, row_limit: int) -> bool:
         return self.request_count > request_limit or self.row_count > row_limit
+
+
+def _select_matching_parts(parts: list[_Part], write: Write) -> list[_Part]:
+    if write.is_scope_unknown:
+        return parts
+    scopes = b"", write.scope
+    return [(run, part) for run, part in parts if run.request_keys[part][SCOPE_OFFSET:] in scopes]
 
 
 def _find_part_records(parts: list[_Part], keys: bytes) -> Iterator[KeyRecords]:

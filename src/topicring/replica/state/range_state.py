@@ -93,7 +93,7 @@ class RangeState:
         if len(new := np.flatnonzero(outcomes == NOT_APPLIED)):
             remainder = write if len(new) == write.row_count else write.take(new)
             outcomes[new] = np.frombuffer(self._execute_write(remainder, index), np.uint8)
-        if write.kind is WriteKind.CANCELLATION and not write.scope:
+        if write.kind is WriteKind.CANCELLATION:
             # Only the reply changes, so members of release 0.6.0 reach the same state.
             outcomes[self.history.find_written_keys(write)] = RowOutcome.CONFLICT
         return outcomes.tobytes()
