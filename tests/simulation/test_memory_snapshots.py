@@ -99,21 +99,24 @@ def test_restored_majority_waits_for_the_silent_voters(clock_mode):
     run_script(script, [5, 5], request_rate=0.001)
 
 
-@pytest.mark.parametrize(
-    ("restored_count", "clock_mode"),
-    [(2, "unchanged"), *((5, mode) for mode in CLOCK_MODES)],
-)
-def test_voters_that_no_witness_contradicts_continue_from_their_snapshots(
-    restored_count, clock_mode
-):
+def test_one_lagging_voter_exposes_two_restored_ones():
+    async def script(controller):
+        voters, key = get_first_group(controller)
+        restored, holders, lagging = voters[:2], voters[2:4], voters[4:]
+        await forget_write(controller, key, restored, holders, lagging, "unchanged")
+        await check_range_waits_for_holders(controller, key, restored, holders, lagging)
+
+    run_script(script, [5, 5], request_rate=0.001)
+
+
+@pytest.mark.parametrize("clock_mode", CLOCK_MODES)
+def test_voters_that_no_witness_contradicts_continue_from_their_snapshots(clock_mode):
     """A limit: the running voters see what they would see after a pause."""
 
     async def script(controller):
         voters, key = get_first_group(controller)
-        restored, others = voters[:restored_count], voters[restored_count:]
-        holders, lagging = others[:2], others[2:]
-        await forget_write(controller, key, restored, holders, lagging, clock_mode)
-        await read_repeatedly(controller, key, [*restored, *lagging], 12.0)
+        await forget_write(controller, key, voters, [], [], clock_mode)
+        await read_repeatedly(controller, key, voters, 12.0)
 
     with pytest.raises(SimulationError, match=STALE_READ):
         run_script(script, [5, 5], request_rate=0.001)
