@@ -60,7 +60,7 @@ bool is_alone;  /* No further voter may resume. */
 #ifdef WITHOUT_SINGLE_WITNESS
 #define WITNESS_COUNT 2
 #else
-#define WITNESS_COUNT (COUNT(set) == 2 && (COUNT(OLD) == 3 || COUNT(NEW) == 3) -> 1 : 2)
+#define WITNESS_COUNT (IS_QUORUM(set & behind) -> 2 : 1)
 #endif
 
 inline resume_voter() {
@@ -82,6 +82,10 @@ end:
     }
     :: d_step {  /* Resume with both clocks as they were. */
         CAN_RESUME && !restored -> resume_voter(); behind = 1 << _pid; is_alone = true
+    }
+    :: d_step {  /* Beside that voter, both clocks of another have stopped for as long. */
+        is_alone && COUNT(behind) == 1 && HAS(ALL, _pid) && !IS_QUORUM(behind | 1 << _pid) ->
+        behind = behind | 1 << _pid
     }
     :: d_step { HAS(ALL, _pid) && !restored && !stalled -> stepped = 1 << _pid }
     :: d_step { _pid == 0 && !stepped -> stalled = ALL }  /* All are paused. */

@@ -8,7 +8,7 @@
  * configuration. After the snapshot, the leader writes up to ENTRIES entries, and each follower has
  * any prefix of them. A quorum has the first: the acknowledged write, or a change of voters that
  * let others acknowledge one. Then the leader resumes. Followers restart at any time, and any
- * message is lost. An old snapshot leaves every follower's clock ahead. A young one leaves no trace
+ * message is lost. An old snapshot leaves the followers' clocks ahead. A young one leaves no trace
  * in a clock, so only a quorum with a holder of that entry has to notice it.
  *
  * With FAST, there is no snapshot, but the clock of voter 1 is ahead. The leader must keep its id,
@@ -52,10 +52,10 @@ byte voter, previous;
 #define IS_ROLLED_BACK (length[voter] > length[0] || DIFFERS(length[voter]))
 #endif
 
-#ifdef WITHOUT_CLOCK_WITNESS
-#define NEEDS_WITNESS false
+#ifdef WITHOUT_CLOCK_MAJORITY
+#define IS_OUTVOTED (confirmed != 1)
 #else
-#define NEEDS_WITNESS (MEMBERS & ~(1 | 1 << voter))
+#define IS_OUTVOTED IS_QUORUM(confirmed)
 #endif
 
 #ifdef WITHOUT_CLOCK_REFUSAL
@@ -92,14 +92,11 @@ inline handle_status() {
     :: !IS_ROLLED_BACK && IS_REFUSED ->
         seen_ahead = seen_ahead | 1 << voter;
         has_ended = COUNT(seen_ahead) >= 2;
-        if
-        :: NEEDS_WITNESS -> unconfirmed = unconfirmed | 1 << voter
-        :: else -> correctable = correctable | 1 << voter
-        fi
+        unconfirmed = unconfirmed | 1 << voter
     :: else ->
         seen_ahead = seen_ahead & ~(1 << voter);
-        correctable = correctable | unconfirmed;
         confirmed = confirmed | 1 << voter;
+        correctable = correctable | (IS_OUTVOTED -> unconfirmed : 0);
         reported[voter] = matched[voter]
     fi
 }
@@ -132,6 +129,7 @@ inline lose_write() {
     fi;
     if
     :: is_old = true; ahead = MEMBERS & ~1
+    :: !IS_QUORUM(3) -> is_old = true; ahead = MEMBERS & ~3  /* The clock of voter 1 has stopped. */
     :: skip
     fi
 }

@@ -33,11 +33,11 @@ Each voter of its history leads in turn and quarantines its copy, in 3.6 s for t
 | After 7 s of contact | The bug. Deleted. |
 | Never | Drift adds up, and a clock that is 14 s ahead hides as much of a snapshot's age. |
 | On a lease grant | A grant can be 1.7 s old, which is too coarse, and an elector gets none. |
-| Once a majority without that member confirms the leader | With 2 of 5 voters dead, one fast clock would stop the range. |
-| **Once any other voter with a matching clock confirms a later round** | Two clocks agree, as in an election. Among 3 voters it is that majority. The leader sends the offset that it measured, which a delay can only raise. |
+| Once any other voter with a matching clock confirms a later round | Built first, so that one fast clock could not stop a range with 2 of 5 voters dead. But [that voter's clock may have stopped](bugs/bug-10.11-stopped-clock-hides-restored-voter.md). |
+| **Once a majority without that member confirms a later round** | The same rule decides a pre-vote. The leader sends the offset that it measured, which a delay can only raise. |
 
 **Wrong guess.** A member that is in every quorum seemed to need no witness, since it has every commit. The model agreed. Seed 658 of `QuorumSnapshotFuzzer` did not:
-with 4 slots, one of them vacant, two followers took different uncommitted entries at one position. Only a group without a third voter now skips the witness.
+with 4 slots, one of them vacant, two followers took different uncommitted entries at one position.
 
 **Wrong model.** The first `rollbacks.pml` had no violation, and neither had three of its four variants. A `skip` had disabled an `else`, so no status was ever counted. Only the variants revealed it.
 
@@ -68,8 +68,8 @@ The differences in CPU are noise: a digest takes 0.3 µs, or 12 µs for 1 MiB. R
 
 | Availability | 0.6.0 | Now |
 |---|---|---|
-| A follower's clock gains 100 s, and another voter answers | It counts again within 0.1 s; after a gap in contact, 7 s | 1.0 to 1.3 s |
-| The same among 3 voters, one of them dead | The leader stays | No leader until the third returns, or `recover` |
+| A follower's clock gains 100 s, and a majority answers without it | It counts again within 0.1 s; after a gap in contact, 7 s | 1.0 to 1.3 s |
+| The same in a bare majority: 2 of 3 voters, or 3 of 4 or 5 | The leader stays | No leader until the others return, or `recover` |
 | A clock step, while 2 voters drop packets and have no link | The id check ends at once | It waits 2 s |
 | The holder of a write that a majority has forgotten returns | The range goes on without the write | It stops until `recover` |
 | A follower is over 15 s ahead of a leader of 0.6.0 | 7 s | It takes no entries until a newer leader, or its replacement |
@@ -77,5 +77,5 @@ The differences in CPU are noise: a digest takes 0.3 µs, or 12 µs for 1 MiB. R
 ## What the digests do not fix
 
 - **A young snapshot beside silent holders** ([1.16](bugs/bug-1.16-memory-snapshot.md)). Any holder in a quorum now exposes it, at any age. But the lagging voters' logs equal the restored one, so alone they have no evidence. A hypervisor's generation id is still untried.
-- **Two of 3 voters whose clocks differ** (9.52). Equal digests cannot end that outage. [10.2](bugs/bug-10.2-restored-leader-serves-stale.md) is a run in which they are equal, and the range has a later write.
+- **A bare majority whose clocks differ** (9.52). Equal digests cannot end that outage. [10.2](bugs/bug-10.2-restored-leader-serves-stale.md) is a run in which they are equal, and the range has a later write.
 - [Two snapshots that the fault model includes](bugs/bug-10.10-snapshots-that-stay-undetected.md).

@@ -110,7 +110,7 @@ def test_restored_leader_of_three_gives_no_answer_beside_a_voter_that_it_had_rep
 
 def test_replaced_voter_gives_a_stale_answer_if_its_clock_is_set_back_without_a_witness():
     with (
-        mock.patch.object(rules, "needs_clock_witness", return_value=False),
+        mock.patch.object(rules, "is_clock_outvoted", return_value=True),
         pytest.raises(SimulationError, match=STALE_READ),
     ):
         run_restore_beside_replaced_voter()

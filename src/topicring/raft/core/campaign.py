@@ -84,7 +84,9 @@ class Campaign:
             if vote.group_time is not None:
                 self._group_clock_offsets[voter_id] = vote.group_time - now
             if self.is_pre_vote and self._lacks_clock_witness():
-                self.defer_requests(now)  # The third voter can show that one clock is only fast.
+                names = {vote.peer.name for vote in self.votes.values()}
+                if rules.has_slot_majority(self._local.log.configuration, names):
+                    self.defer_requests(now)  # Another voter can show that one clock is only fast.
 
     def find_group_time(self, now: float) -> float | None:
         """Return the second highest of the voters' group clocks, unless that lacks a witness."""
@@ -130,13 +132,14 @@ class Campaign:
         }
 
     def _lacks_clock_witness(self) -> bool:
-        """Return whether 2 of 3 voters disagree. The one behind may have forgotten a vote."""
-        offsets = self._group_clock_offsets.values()
-        return (
-            len(offsets) == CLOCK_SOURCE_COUNT
-            and max(offsets) - min(offsets) > MAX_TIME_GAP
-            and any(len(ids) == 3 for ids in self._local.log.configuration.get_voter_sets())
-        )
+        """Return whether one clock is far ahead, and too few agree to show that it is only fast."""
+        offsets = self._group_clock_offsets
+        min_offset = max(offsets.values(), default=0.0) - MAX_TIME_GAP
+        behind_ids = [voter_id for voter_id, offset in offsets.items() if offset < min_offset]
+        if not behind_ids or len(offsets) - len(behind_ids) >= CLOCK_SOURCE_COUNT:
+            return False
+        names = {self.votes[voter_id].peer.name for voter_id in behind_ids}
+        return not rules.is_clock_outvoted(self._local.log.configuration, names)
 
     def _has_quorum(self) -> bool:
         """Only a voter leads after an ordinary election."""

@@ -30,18 +30,14 @@ class GroupClocks:
     ) -> bool:
         """Return False if `follower` is far ahead: either it is fast, or this leader was restored.
 
-        Raises `IdExpiredError` if two voters are. A member that is ahead is set back once a voter
-        whose clock matches has confirmed a later round.
+        Raises `IdExpiredError` if two voters are. `confirm_offsets` sets a fast clock back.
         """
         clock, member_id = self._local.group_clock, follower.member.id
         lag = clock.measure_lag(status.group_time, now)
         if lag > 0 and status.group_time is not None:
             # The delay of `status` can only raise this offset.
             offset = status.group_time - status.monotonic_time - lag
-            if rules.needs_clock_witness(self._local.log.configuration, self._local.id, member_id):
-                self._unconfirmed_offsets.setdefault(member_id, (next_round, offset))
-            else:
-                follower.max_clock_offset = offset
+            self._unconfirmed_offsets.setdefault(member_id, (next_round, offset))
         if lag > MAX_TIME_GAP:
             if follower in self._tracker.voters:
                 self._ahead_ids.add(member_id)
@@ -49,11 +45,21 @@ class GroupClocks:
                 clock.adopt_time(status.group_time, now)
             return False
         self._ahead_ids.discard(member_id)
-        if self._unconfirmed_offsets and follower in (
-            self._tracker.electors or self._tracker.voters
-        ):
-            self._confirm_offsets(status.round)
         return True
+
+    def confirm_offsets(self) -> None:
+        """Set back each member that was ahead, once a majority has confirmed a later round.
+
+        A member confirms no round while it is far ahead, so that majority is then without it.
+        """
+        tracker, configuration = self._tracker, self._local.log.configuration
+        for member_id, (first_round, offset) in list(self._unconfirmed_offsets.items()):
+            voters = tracker.electors or tracker.voters
+            names = {voter.member.peer.name for voter in voters if voter.round >= first_round}
+            if rules.is_clock_outvoted(configuration, names):
+                del self._unconfirmed_offsets[member_id]
+                if (follower := tracker.followers.get(member_id)) is not None:
+                    follower.max_clock_offset = offset
 
     def record_status(self, follower: Progress, status: Status, now: float) -> None:
         follower.clock.record_wall_time(status.wall_time, now)
@@ -83,13 +89,6 @@ class GroupClocks:
             self._voter_offset = statistics.median_high(voter.clock.wall_offset for voter in voters)
             self._voter_offset_expiry = now + _VOTER_OFFSET_LIFETIME
         return now + self._voter_offset
-
-    def _confirm_offsets(self, confirmed_round: int) -> None:
-        for member_id, (first_round, offset) in list(self._unconfirmed_offsets.items()):
-            if first_round <= confirmed_round:
-                del self._unconfirmed_offsets[member_id]
-                if (follower := self._tracker.followers.get(member_id)) is not None:
-                    follower.max_clock_offset = offset
 
     def _label_clocks(self, members: Sequence[Progress]) -> list[tuple[str, MemberClock]]:
         """Return each clock with the institution that it counts for."""

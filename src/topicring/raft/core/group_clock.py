@@ -10,10 +10,10 @@ group clock is over MAX_TIME_GAP behind those of two others expires before a quo
 - A follower takes no entries from an append that is as far behind, and confirms no round of it.
 - A leader does not count a member that is as far ahead, not even as reachable.
 - A poll counts no reply whose clock differs by that much.
-- Among 3 voters, one other clock suffices in an election, unless the third voter answers too.
+- In an election, one clock that is ahead suffices, unless a majority answers without it.
 
 A clock that is ahead is the only evidence of a member that lacks the forgotten entries too. So it
-goes back only once two clocks agree: in a pre-vote, or by `GroupClocks.check_group_time`.
+goes back only once a majority outvotes it: in a pre-vote, or in `GroupClocks.confirm_offsets`.
 
 A delayed message only makes its sender seem further behind, and a wall clock's step changes no
 group clock, so neither expires an id here. formal/resumes.pml checks these rules.

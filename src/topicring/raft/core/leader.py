@@ -263,6 +263,7 @@ class Leader:
         elif now >= self.heartbeats.deadline:
             self._schedule_periodic_heartbeats(self.heartbeats.take_second_part(), now)
         self._confirmed_round = self.tracker.get_confirmed_round()
+        self.clocks.confirm_offsets()
         self.grants.begin_round(self._confirmed_round, now)
         if self.grants.urgent_round > self._voter_round:
             self._voter_round = self._sender.round

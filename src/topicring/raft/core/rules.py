@@ -323,15 +323,12 @@ def is_entry_conflicting(
     )
 
 
-def needs_clock_witness(
-    configuration: Configuration, leader_id: MemberId, ahead_id: MemberId
-) -> bool:
-    """Return whether a leader needs another voter's word to set the clock of `ahead_id` back.
+def is_clock_outvoted(configuration: Configuration, agreeing_names: Container[str]) -> bool:
+    """Return whether the peers in `agreeing_names` prove that a clock ahead of theirs is fast.
 
-    Without such a voter, the two have taken part in every commit and election, so the log and the
-    term of `ahead_id` prove that the leader has forgotten none.
+    Fewer than a majority may be one restored voter, and others whose clocks have stopped.
     """
-    return any(voter_id not in (leader_id, ahead_id) for voter_id in configuration.get_voter_ids())
+    return has_slot_majority(configuration, agreeing_names)
 
 
 # Forks. forks.py describes them.

@@ -43,9 +43,7 @@ def test_lagging_voter_of_three_never_confirms_a_restored_leader(is_restarted):
     assert group[1].member_id != 1 and group[2].member_id == 2
 
 
-@pytest.mark.parametrize(
-    ("voter_count", "dead_ids"), [(2, ()), (3, ()), (4, ()), (4, (4,)), (5, ()), (5, (4, 5))]
-)
+@pytest.mark.parametrize(("voter_count", "dead_ids"), [(3, ()), (4, ()), (5, ()), (5, (5,))])
 @pytest.mark.parametrize("is_voter", [True, False], ids=["voter", "learner"])
 def test_one_fast_clock_is_set_back_without_an_election_or_a_new_id(
     voter_count, dead_ids, is_voter
@@ -61,14 +59,42 @@ def test_one_fast_clock_is_set_back_without_an_election_or_a_new_id(
     assert group[1].local.term == term and not group.counters["expired_ids"]
 
 
-def test_fast_clock_of_three_voters_stays_ahead_until_the_third_returns():
-    """A limit: the two see what they would see beside a restored leader."""
-    group = start_group(3)
-    group[3].crash()
+@pytest.mark.parametrize(("voter_count", "dead_ids"), [(3, (3,)), (4, (4,)), (5, (4, 5))])
+def test_bare_majority_with_a_fast_clock_waits_for_the_other_voters(voter_count, dead_ids):
+    """A limit: they see what they would see beside a restored voter."""
+    group = start_group(voter_count)
+    for member_id in dead_ids:
+        group[member_id].crash()
     group[2].local.group_clock.offset += 100
     group.run_for(30)
     assert group.leader is None
-    group[3].start()
+    for member_id in dead_ids:
+        group[member_id].start()
+    group.run_until_repaired()
+    group.commit_write()
+
+
+@pytest.mark.parametrize("restored_id", [1, 3], ids=["leader", "follower"])
+def test_stopped_clock_does_not_hide_a_restored_voter(restored_id):
+    group = start_group(5)
+    group.has_memory_snapshots = True
+    resume_member = group[restored_id].take_memory_snapshot()
+    group.isolate_members(4, 5)
+    group[4].stop_clock(25)
+    group.commit_write()
+    group.run_for(25)
+    holders = [group[member_id] for member_id in {1, 2, 3} - {restored_id}]
+    for server in holders:
+        server.crash()
+    group.heal_partitions()
+    resume_member()
+    for _ in range(100):
+        for server in group.running:
+            server.request_read()  # The checker fails if one is confirmed.
+        group.run_for(0.3)
+    assert group.leader is None
+    for server in holders:
+        server.start()
     group.run_until_repaired()
     group.commit_write()
 

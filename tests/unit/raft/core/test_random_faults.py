@@ -81,14 +81,13 @@ def test_bare_quorum_notices_a_voter_that_has_forgotten_a_write_or_a_vote():
     assert run_live_seeds(range(30), QuorumSnapshotFuzzer)["memory_snapshots"] > 15
 
 
-@pytest.mark.parametrize(
-    ("owner", "rule", "violation"),
-    [
-        (rules, "needs_clock_witness", "mismatch|stale"),
-        (Campaign, "_lacks_clock_witness", "two leaders"),
-    ],
-)
-def test_fuzzer_finds_a_violation_without_a_clock_witness(owner, rule, violation, monkeypatch):
-    monkeypatch.setattr(owner, rule, lambda *_: False)
-    with pytest.raises(AssertionError, match=violation):
+def test_fuzzer_finds_a_violation_if_any_voter_outvotes_a_clock(monkeypatch):
+    monkeypatch.setattr(rules, "is_clock_outvoted", lambda *_: True)
+    with pytest.raises(AssertionError, match=r"mismatch|stale|two leaders"):
         run_seeds(range(0, 300, 3), QuorumSnapshotFuzzer)  # Seeds with 3 voters.
+
+
+def test_fuzzer_finds_two_leaders_if_a_candidate_ignores_a_single_clock(monkeypatch):
+    monkeypatch.setattr(Campaign, "_lacks_clock_witness", lambda _: False)
+    with pytest.raises(AssertionError, match="two leaders"):
+        run_seeds(range(0, 300, 3), QuorumSnapshotFuzzer)
