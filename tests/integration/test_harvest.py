@@ -179,6 +179,9 @@ def test_ckan_site_that_changes_between_all_pages_loses_only_deleted_datasets(
     assert run_harvest(server.url)["withdrawn"] == 1
     assert deleted_title not in list_titles(client)
     assert titles <= set(list_titles(client))
+    server.on_page = lambda start: None
+    run_harvest(server.url, "--max-delete", "100")
+    assert list_titles(client) == sorted(package["title"] for package in server.packages)
 
 
 def test_mentioned_source_is_named_and_stays(client, run_harvest, tmp_path):

@@ -229,3 +229,28 @@ def test_damaged_state_is_replaced(tmp_path, monkeypatch, mirror, offset):
     with open_state("key", keeps_state=False) as database:
         mirror.harvest_file({"dataset": [ENTRY | {"identifier": "b"}]}, database)
     assert list(mirror.metadata) == ["b"]
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+@pytest.mark.parametrize(("order", "page_size"), [(-1, 4), (1, 1)])
+def test_changing_ckan_site_whose_pages_cannot_overlap_hides_no_dataset(
+    server, order, page_size, is_published
+):
+    """The site ignores `sort`, or has pages of one package. Its total stays the same."""
+
+    def change_catalog(start):
+        if start == 4:  # The package at index 4 moves to a page that was read.
+            new_package = build_package(100 + len(server.page_starts))
+            server.packages[:] = [*server.packages[1:], new_package]
+            server.on_page = lambda start: None
+
+    server.packages, server.max_page_size = server.packages[::order], page_size
+    mirror = Mirror()
+    if is_published:
+        mirror.harvest_url(server.url)
+    server.on_page = change_catalog
+    assert "changed" in str(mirror.harvest_url(server.url).defect)
+    expected = {f"{server.url}/dataset/{package['id']}" for package in server.packages}
+    assert not is_published or expected <= mirror.metadata.keys()
+    assert mirror.harvest_url(server.url).defect is None
+    assert mirror.metadata.keys() == expected
