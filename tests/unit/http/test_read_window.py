@@ -100,6 +100,13 @@ async def test_slow_searches_on_a_free_link_are_never_refused():
 
 
 @run_in_virtual_time
+async def test_burst_of_fast_reads_is_not_limited_by_the_polls():
+    uplink = Uplink(rate=1_000_000, search_duration=0.001)
+    await asyncio.gather(*(uplink.send_read("burst") for _ in range(10_000)))
+    assert uplink.counts["burst"] == 10_000
+
+
+@run_in_virtual_time
 async def test_few_concurrent_reads_never_wait_on_a_congested_link():
     uplink = Uplink(rate=1)
     for _ in range(5):

@@ -17,8 +17,9 @@ from topicring.server.http.responses import RETRY_AFTER_SECONDS, BackoffError
 
 CHECK_PERIOD = 0.05
 MIN_WINDOW = 4  # So few concurrent reads never wait, however slow the link is.
-# Congestion takes a few periods to show, so even without any, a burst enters by doubling from here.
+# Congestion takes a few periods to show, so even without any, a burst enters gradually.
 INITIAL_WINDOW = 16
+BURST_FACTOR = 1.5
 DECREASE_FACTOR = 0.7
 INCREASE_FACTOR = 1.03  # Until CONGESTION_MEMORY after the last decrease.
 CONGESTION_MEMORY = 3.0
@@ -156,5 +157,7 @@ class ReadWindow:
             self._size *= INCREASE_FACTOR if self._was_full else 1.0
         else:
             decay = UNUSED_DECAY_FACTOR ** ((now - self._check_time) / CHECK_PERIOD)
-            self._size = max(2 * read_count, decay * self._size, INITIAL_WINDOW)
+            # Fast reads fill the window between two polls, and are over at its check.
+            factor = BURST_FACTOR if self._was_full else decay
+            self._size = max(2 * read_count, factor * self._size, INITIAL_WINDOW)
         self._check_time, self._was_full = now, False
