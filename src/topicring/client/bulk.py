@@ -8,7 +8,8 @@ from typing import Any, SupportsIndex
 from topicring.client.effects import Procedure
 from topicring.client.encoding import check_unique_labels, convert_descriptor, encode_body
 from topicring.client.errors import BulkWriteError
-from topicring.client.ordering import BatchIdentity
+from topicring.client.ordering import BatchIdentity, get_item_name
+from topicring.client.pacing import estimate_item_bytes
 from topicring.client.refusals import decode_error, is_state_dependent
 from topicring.client.retry import (
     RequestAttempts,
@@ -31,14 +32,13 @@ from topicring.model.errors import (
     InsufficientStorageError,
     InvalidRequestError,
     OutcomeUnknownError,
+    OverloadedError,
     TooLargeError,
     TopicringError,
 )
 
-# A batch that exceeds the body limit, as one with large metadata can, is sent in halves.
+# A batch ends earlier at the bytes of `BatchSizer`. One that a proxy finds too large is halved.
 DEFAULT_BATCH_SIZE = 5_000
-# Ends a batch of wide vectors at about 10 MB of JSON, which a peer accepts well within a deadline.
-MAX_BATCH_COORDINATES = 500_000
 DEFAULT_CONCURRENCY = 4
 # At a write rate below the default, concurrent batches hold at most this many seconds of it.
 MAX_PENDING_SECONDS = 4
@@ -59,18 +59,20 @@ class _Batch:
         self.first_row = first_row
         self.row_count = row_count
         self.items: list[Item] = []
+        self.byte_count = 0  # Estimated.
         self.call: RequestAttempts | None = None  # Set before its first request is sent.
         self.first_sent_index = 0  # Of that call.
         self.pending = list(range(row_count))
         self.results: dict[int, api.BatchResult] = {}
         self._errors: dict[int, TopicringError] = {}
 
-    def record_response(self, response: api.BatchResponse, call: RequestAttempts) -> None:
-        """A pending row was in every earlier attempt, so `call.unknown_outcome` applies to it."""
-        sent = self.pending
+    def record_response(
+        self, sent: list[int], response: api.BatchResponse, call: RequestAttempts
+    ) -> None:
+        """A pending row was in the first attempt, so `call.unknown_outcome` applies to it."""
         if len(response.results) != len(sent):
             raise OutcomeUnknownError(f"got {len(response.results)} results for {len(sent)} rows")
-        self.pending = []
+        self.pending = sorted(set(self.pending).difference(sent))
         for index, result in zip(sent, response.results, strict=True):
             if result.error is None:
                 self.results[index] = result
@@ -81,6 +83,22 @@ class _Batch:
             self._errors[index] = merge_errors(earlier, error)
             if is_retryable(error):
                 self.pending.append(index)
+        self.pending.sort()
+
+    def select_pending_indices(self, max_bytes: int) -> list[int]:
+        """Return the pending rows of the first sources that reach `max_bytes`.
+
+        Rows of one source may be one descriptor, which a key can write with only one content.
+        """
+        names, byte_count = set(), 0
+        for item in self.get_items(self.pending):
+            names.add(get_item_name(item))
+            if (byte_count := byte_count + estimate_item_bytes(item)) >= max_bytes:
+                break
+        return [index for index in self.pending if get_item_name(self.items[index]) in names]
+
+    def are_overloaded(self, indices: list[int]) -> bool:
+        return all(isinstance(self._errors.get(index), OverloadedError) for index in indices)
 
     def get_items(self, indices: Iterable[int]) -> list[Item]:
         return [self.items[index] for index in indices]
@@ -208,6 +226,7 @@ class BulkWrite:
     def _read_batch(self, rows: Iterator[Row], first_row: int) -> _Batch | None:
         """Copy each row before the next is read, since an iterator may reuse its buffers."""
         items: list[Item] = []
+        byte_count, max_bytes = 0, self._session.batch_sizer.get_max_bytes(self._session.clock())
         batch_rows = itertools.islice(rows, self._batch_size)
         for index, row in enumerate(batch_rows):
             try:
@@ -218,10 +237,10 @@ class BulkWrite:
                 batch.record_error(error)
                 self._finish_batch(batch)
                 return None
-            if len(items) * len(getattr(items[0], "vector", None) or ()) >= MAX_BATCH_COORDINATES:
+            if (byte_count := byte_count + estimate_item_bytes(items[-1])) >= max_bytes:
                 break
         batch = _Batch(first_row, len(items))
-        batch.items = items
+        batch.items, batch.byte_count = items, byte_count
         return batch if items else None
 
     def _write_batch(self, batch: _Batch, earlier: list[_Batch]) -> Procedure[None]:
@@ -310,21 +329,50 @@ class BulkWrite:
             yield from self._send_ids(batch, call)
 
     def _send_pending_rows(self, batch: _Batch, call: RequestAttempts) -> Procedure[None]:
+        """After an attempt has timed out, the rows are sent in parts, under the same key."""
+        session, start_time = self._session, self._session.clock()
+        sizer, has_timed_out = session.batch_sizer, False
+        sent: list[int] = []
+
+        def build_body() -> bytes:
+            max_bytes = sizer.get_max_bytes(session.clock())
+            sent[:] = batch.select_pending_indices(max_bytes) if has_timed_out else batch.pending
+            return encode_body(self._request_type(batch.get_items(sent)))
+
+        def record_duration() -> None:
+            now = session.clock()
+            sizer.record_duration(batch.byte_count, now - start_time, not batch.pending, now)
+
+        def shrink_body() -> bytes:
+            nonlocal has_timed_out
+            has_timed_out = True
+            record_duration()
+            return build_body()
+
         while True:
-            body = encode_body(self._request_type(batch.get_items(batch.pending)))
+            body = build_body()
             if len(body) > self._max_body_bytes and len(batch.pending) > 1:
                 raise merge_errors(call.unknown_outcome, TooLargeError(f"{len(body)} bytes"))
             try:
-                response = yield from call.send_request("POST", self._path, body, api.BatchResponse)
+                response = yield from call.send_request(
+                    "POST", self._path, body, api.BatchResponse, shrink_body
+                )
             except TopicringError as error:
                 if _is_too_large(error):  # Later batches of about this size are split unsent.
                     self._max_body_bytes = min(self._max_body_bytes, len(body) * 3 // 4)
                 raise
-            batch.record_response(response, call)
+            batch.record_response(sent, response, call)
+            record_duration()
             if not batch.pending:
                 return
+            if not (failed := sorted(set(batch.pending).intersection(sent))):
+                continue
+            failed_bytes = len(body) * len(failed) // len(sent)
+            if failed_bytes < len(body):
+                session.retry_allowance.deposit_bytes(len(body) - failed_bytes)
             call.avoid_peer()  # It may be this peer that is partitioned, rather than the ranges.
-            if not (yield from call.wait_for_retry()):
+            refused_bytes = failed_bytes if batch.are_overloaded(failed) else None
+            if not (yield from call.wait_for_retry(refused_bytes)):
                 return
 
     def _finish_batch(self, batch: _Batch) -> None:

@@ -15,15 +15,17 @@ MAX_COSINE_DISTANCE = 1e-9
 MIN_COMPARED_NORM = 1e-30
 
 
+def get_item_name(item: Item) -> str:
+    """Items with different names are different descriptors."""
+    return item.source if isinstance(item, RegisterRequest) else str(item).lower()
+
+
 class BatchIdentity:
     """The sources or ids of a batch. Only a peer knows which vectors have equal stored forms."""
 
     def __init__(self, items: Sequence[Item]) -> None:
         self._items = items
-        self._names = {
-            item.source if isinstance(item, RegisterRequest) else str(item).lower()
-            for item in items
-        }
+        self._names = set(map(get_item_name, items))
 
     def may_share_descriptor(self, other: "BatchIdentity") -> bool:
         if not (names := self._names & other._names):

@@ -12,6 +12,7 @@ import msgspec
 
 from topicring.client.claims import decode_claims
 from topicring.client.effects import HttpRequest, HttpResponse, Procedure, Reply, TransportFailure
+from topicring.client.pacing import BatchSizer, RetryAllowance
 from topicring.client.peers import PeerSelector, is_confidential, normalize_url
 from topicring.client.refusals import decode_error, is_state_dependent, may_have_accepted_token
 from topicring.model.api import (
@@ -111,6 +112,8 @@ class Session:
         self.timeout = timeout
         self.clock = clock
         self.selector = PeerSelector()
+        self.batch_sizer = BatchSizer()
+        self.retry_allowance = RetryAllowance()
         # Has no state, so forked processes never share idempotency keys.
         self.rng = random.SystemRandom()
         self.has_reached_peer = False
@@ -240,9 +243,17 @@ class RequestAttempts:
         return max(self._deadline - self._session.clock(), 0.001)
 
     def send_request(
-        self, method: str, target: str, body: bytes | None, response_type: type[T]
+        self,
+        method: str,
+        target: str,
+        body: bytes | None,
+        response_type: type[T],
+        shrink_body: Callable[[], bytes] | None = None,
     ) -> Procedure[T]:
-        """Repeat the request until it succeeds, is refused permanently, or the deadline passes."""
+        """Repeat the request until it succeeds, is refused permanently, or the deadline passes.
+
+        After an attempt that has timed out, `shrink_body` returns the body of the next ones.
+        """
         session = self._session
         while True:
             self._url = session.selector.choose_url(
@@ -257,13 +268,18 @@ class RequestAttempts:
                 failure = error
             else:
                 session.selector.record_success(self._url)
+                if self._is_write and isinstance(reply, HttpResponse) and reply.status == 200:
+                    session.retry_allowance.deposit_bytes(len(body or b""))
                 return result
             if isinstance(failure, OutcomeUnknownError):
                 self.unknown_outcome = failure
             if is_retryable(failure) or self._url in self._foreign_urls:
                 self.avoid_peer()
                 has_peer_url = not self._foreign_urls.issuperset(self._urls)
-                if has_peer_url and (yield from self.wait_for_retry()):
+                refused_bytes = len(body or b"") if isinstance(failure, OverloadedError) else None
+                if has_peer_url and (yield from self.wait_for_retry(refused_bytes)):
+                    if shrink_body and _has_timed_out(reply):
+                        body = shrink_body()
                     continue
             raise merge_errors(self.unknown_outcome, failure)
 
@@ -271,23 +287,39 @@ class RequestAttempts:
         """Make later attempts and calls prefer another URL than that of the last attempt."""
         self._session.selector.record_failure(self._url, self._session.clock())
 
-    def wait_for_retry(self) -> Procedure[bool]:
-        """Back off if a round of URLs has failed. Return whether to make another attempt."""
+    def wait_for_retry(self, refused_bytes: int | None = None) -> Procedure[bool]:
+        """Back off if a round of URLs has failed. Return whether to make another attempt.
+
+        `refused_bytes` is the size of the next body, if the last was refused as an overload.
+        """
         session = self._session
         self._failure_count += 1
         is_first_contact = self._has_default_timeout and not session.has_reached_peer
         if is_first_contact and self._failure_count >= FIRST_CONTACT_TRIES * len(self._urls):
             return False
         delay = 0.0
-        if self._failure_count % min(len(self._urls), URLS_PER_ROUND) == 0:
-            delay = self._retry_after + self._backoff * session.rng.uniform(0.5, 1.0)
-            self._backoff, self._retry_after = min(2 * self._backoff, MAX_BACKOFF), 0.0
-        # An attempt with no time for its reply would turn a refusal into an unknown outcome.
-        if session.clock() + delay + self._attempt_timeout / 10 >= self._deadline:
-            return False
-        if delay:
-            yield delay
-        return session.close_count == self._close_count
+        # Every URL leads a write to the same leader, so another one would refuse it too.
+        must_wait = self._is_write and self._retry_after
+        if must_wait or self._failure_count % min(len(self._urls), URLS_PER_ROUND) == 0:
+            delay, self._retry_after = self._retry_after + self._draw_backoff(), 0.0
+        # A retry that can resolve an unknown outcome is worth its bytes.
+        is_limited = self._is_write and refused_bytes is not None and not self.unknown_outcome
+        while True:
+            # An attempt with no time for its reply would turn a refusal into an unknown outcome.
+            if session.clock() + delay + self._attempt_timeout / 10 >= self._deadline:
+                return False
+            if delay:
+                yield delay
+            if session.close_count != self._close_count:
+                return False
+            allowance = session.retry_allowance
+            if not is_limited or allowance.withdraw_bytes(refused_bytes or 0, session.clock()):
+                return True
+            delay = self._draw_backoff()
+
+    def _draw_backoff(self) -> float:
+        backoff, self._backoff = self._backoff, min(2 * self._backoff, MAX_BACKOFF)
+        return backoff * self._session.rng.uniform(0.5, 1.0)
 
     def _build_request(self, method: str, target: str, body: bytes | None) -> HttpRequest:
         def rebuild_request() -> HttpRequest:
@@ -360,6 +392,12 @@ class RequestAttempts:
             if not self._is_write:
                 return TopicringError(message)
         return lost_reply_type(message)
+
+
+def _has_timed_out(reply: Reply) -> bool:
+    return isinstance(reply, TransportFailure) and any(
+        isinstance(error, TimeoutError) for error in (reply.error, reply.error.__cause__)
+    )
 
 
 def _describe_exception(error: Exception) -> str:

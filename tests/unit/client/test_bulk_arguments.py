@@ -7,7 +7,7 @@ from types import MappingProxyType
 import pytest
 
 import topicring
-from topicring.client import bulk
+from topicring.client import pacing
 
 
 @pytest.mark.parametrize("mapping_type", [UserDict, MappingProxyType])
@@ -43,6 +43,6 @@ def test_batch_of_wide_vectors_ends_at_a_number_of_coordinates(client, server, m
         return await register(batch, *arguments, **options)
 
     monkeypatch.setattr(server.coordinator, "register", count_rows)
-    monkeypatch.setattr(bulk, "MAX_BATCH_COORDINATES", 30)
+    monkeypatch.setattr(pacing.BatchSizer, "get_max_bytes", lambda *_: 1000)
     assert len(set(client.register_many([[1, 2, 3]] * 25, [f"s{row}" for row in range(25)]))) == 25
     assert sorted(row_counts) == [5, 10, 10]

@@ -21,6 +21,7 @@ from topicring.model.errors import (
     ForbiddenError,
     InvalidRequestError,
     OutcomeUnknownError,
+    OverloadedError,
     TopicringError,
 )
 from topicring.model.json_text import parse_number
@@ -30,7 +31,12 @@ from topicring.model.topic_space import check_topic_space
 from topicring.model.vectors import stack_vectors
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.server.http.decoding import SLICE_ITEM_COUNT, BatchDecoder, decode_body
-from topicring.server.http.responses import Response, describe_error, encode_json
+from topicring.server.http.responses import (
+    RETRY_AFTER_SECONDS,
+    Response,
+    describe_error,
+    encode_json,
+)
 from topicring.server.http.routing import Operation, RoutedRequest
 from topicring.server.metrics import Metrics
 from topicring.trust.tokens import Claims, TokenVerifier
@@ -219,7 +225,7 @@ class WriteHandlers:
         is_partial = bool(missing) or batch.status == 207
         fields = {"partial": is_partial, "missing_ranges": list(map(describe_interval, missing))}
         body = b"%b,%b" % (batch.body[:-1], encode_json(fields)[1:])
-        return Response(body, 207 if is_partial else 200)
+        return Response(body, 207 if is_partial else 200, batch.headers)
 
     async def _compute_ids(self, call: RoutedRequest) -> Response:
         """Return the ids that a registration would give these descriptors. Write nothing."""
@@ -336,7 +342,7 @@ class WriteHandlers:
         self, keys: bytes, outcomes: Sequence[CancellationResult], is_deletion: bool
     ) -> Response:
         chunks = []
-        status = 200
+        status, is_overloaded = 200, False
         for start in range(0, len(outcomes), SLICE_ITEM_COUNT):
             stop = start + SLICE_ITEM_COUNT
             ids = keys[start * KEY_BYTES : stop * KEY_BYTES].hex(" ", KEY_BYTES).split()
@@ -344,6 +350,7 @@ class WriteHandlers:
             for descriptor_id, outcome in zip(ids, outcomes[start:stop], strict=True):
                 if isinstance(outcome, TopicringError):
                     status = 207
+                    is_overloaded |= isinstance(outcome, OverloadedError)
                     self._metrics.record_item_error(outcome.code)
                     results.append(api.BatchResult(descriptor_id, error=describe_error(outcome)))
                 elif outcome is None:
@@ -353,4 +360,8 @@ class WriteHandlers:
                     results.append(api.BatchResult(descriptor_id, deleted))
             chunks.append(encode_json(results)[1:-1])
             await self._yield_to_loop()
-        return Response(b'{"results":[%b]}' % b",".join(chunks), status)
+        response = Response(b'{"results":[%b]}' % b",".join(chunks), status)
+        if not is_overloaded:
+            return response
+        headers = (*response.headers, ("Retry-After", str(RETRY_AFTER_SECONDS)))
+        return Response(response.body, status, headers)
