@@ -25,10 +25,11 @@ def compute_capacity(row_count, member_count=MEMBER_COUNT):
 
 
 class OpenLoopWriter:
-    def __init__(self, controller, publisher, row_count, row_rate):
+    def __init__(self, controller, publisher, row_count, row_rate, retry_delays=()):
         self.latencies = []  # Of the acknowledged requests.
         self._controller = controller
         self._publisher = publisher
+        self._retry_delays = retry_delays
         self._row_count = row_count
         self._request_rate = row_rate / row_count
         self._rng = controller.exchange.scheduler.create_rng(f"{publisher}/{row_count}")
@@ -50,8 +51,12 @@ class OpenLoopWriter:
         sources = [f"{self._row_count}/{next(self._source_numbers)}" for _ in vectors]
         request = client.create_registration(self._publisher, vectors, sources)
         start_time = scheduler.now
-        if await client.send_write(request, DEFAULT_WRITE_TIMEOUT):
-            self.latencies.append(scheduler.now - start_time)
+        for delay in (*self._retry_delays, None):
+            if await client.send_write(request, DEFAULT_WRITE_TIMEOUT):
+                self.latencies.append(scheduler.now - start_time)
+                return
+            if delay is not None:
+                await asyncio.sleep(delay)
 
 
 def run_congested_script(script, member_count=MEMBER_COUNT):

@@ -1,0 +1,151 @@
+"""The sizes of batches and the retries after refusals, on a virtual clock."""
+
+import heapq
+import itertools
+import json
+
+import pytest
+
+from tests.support.client.scripted_replies import (
+    REGISTERED,
+    TIMED_OUT,
+    URLS,
+    ScriptedShell,
+    create_batch_response,
+    create_error,
+)
+from topicring.client import bulk, pacing, procedures
+from topicring.client.effects import HttpRequest, HttpResponse
+from topicring.client.retry import Session
+from topicring.model.errors import OverloadedError
+
+OVERLOADED = create_error(OverloadedError, "1")
+
+
+class SlowUplink:
+    """Saves each batch whose upload ends within its attempt."""
+
+    def __init__(self, bytes_per_second):
+        self.bytes_per_second = bytes_per_second
+        self.now = 0.0
+        self.session = Session(URLS, "secret", clock=lambda: self.now)
+        self.saved_batches = []  # Each idempotency key, with its sources.
+        self.timeout_count = 0
+
+    def register_rows(self, sources, metadata_bytes=4000):
+        metadata = [{"text": "x" * metadata_bytes}] * len(sources)
+        vectors, batch_size = [[1]] * len(sources), bulk.DEFAULT_BATCH_SIZE
+        write = bulk.plan_registration(
+            self.session, vectors, sources, metadata, None, batch_size, None
+        )
+        for procedure in write.plan_batches():
+            reply = None
+            while (effect := advance_procedure(procedure, reply)) is not None:
+                reply = self._run_effect(effect)
+        assert [result.id for result in write.collect_results()] == sources
+
+    def _run_effect(self, effect):
+        if not isinstance(effect, HttpRequest):
+            self.now += effect
+            return None
+        duration = len(effect.body) / self.bytes_per_second
+        self.now += min(duration, effect.timeout)
+        if duration > effect.timeout:
+            self.timeout_count += 1
+            return TIMED_OUT
+        sources = [row["source"] for row in json.loads(effect.body)["descriptors"]]
+        self.saved_batches.append((effect.headers["Idempotency-Key"], sources))
+        return HttpResponse(200, json.dumps({"results": [{"id": s} for s in sources]}).encode())
+
+
+def advance_procedure(procedure, reply):
+    """Return the next effect, or None at the end."""
+    try:
+        return procedure.send(reply)
+    except StopIteration:
+        return None
+
+
+def list_sources(row_count):
+    return list(map(str, range(row_count)))
+
+
+@pytest.mark.parametrize("bytes_per_second", [80_000, 300_000])
+def test_batches_fit_a_slow_uplink(bytes_per_second):
+    uplink = SlowUplink(bytes_per_second)
+    uplink.register_rows(list_sources(5000))
+    assert uplink.timeout_count == 0
+    duration = len(uplink.saved_batches[-2][1]) * 4000 / bytes_per_second
+    assert duration == pytest.approx(pacing.TARGET_BATCH_DURATION, rel=0.1)
+
+
+def test_second_batch_on_a_fast_link_is_full():
+    uplink = SlowUplink(100e6)
+    uplink.register_rows(list_sources(12_000), metadata_bytes=1000)
+    assert [len(sources) for _, sources in uplink.saved_batches][1:3] == [5000, 5000]
+
+
+def test_unused_batch_size_expires():
+    uplink = SlowUplink(100e6)
+    uplink.register_rows(list_sources(5000))
+    uplink.now += pacing.BATCH_SIZE_LIFETIME
+    uplink.bytes_per_second = 100_000
+    uplink.register_rows(list_sources(5000))
+    assert uplink.timeout_count == 0
+
+
+def test_batch_that_times_out_is_resent_in_parts_that_keep_each_source_whole():
+    uplink = SlowUplink(100e6)
+    uplink.register_rows(list_sources(5000))
+    uplink.saved_batches.clear()
+    uplink.bytes_per_second = 400_000
+    uplink.register_rows(list_sources(1000) * 2)
+    keys, parts = zip(*uplink.saved_batches, strict=True)
+    assert (uplink.timeout_count, len(set(keys))) == (1, 1)
+    assert len(parts) > 1
+    assert sum(len(set(part)) for part in parts) == 1000
+
+
+def test_write_waits_for_retry_after_although_other_urls_remain():
+    shell = ScriptedShell(OVERLOADED, REGISTERED)
+    shell.register_row()
+    assert 1 < shell.now < 2
+    refusal = create_batch_response("overloaded")
+    shell = ScriptedShell(HttpResponse(207, refusal.body, "1"), create_batch_response(None))
+    shell.register_rows(1)
+    assert 1 < shell.now < 2
+
+
+def test_read_asks_another_url_at_once():
+    shell = ScriptedShell(OVERLOADED, HttpResponse(200, b"{}"))
+    shell.read_resource()
+    assert shell.now < 0.01
+
+
+def test_refused_calls_share_one_allowance_of_retries():
+    now, sequence, request_count = 0.0, itertools.count(), 0
+    session = Session(URLS, "secret", clock=lambda: now)
+    metadata, call_count, refusal_count = {"text": "x" * 16_000}, 500, 0
+    events = [
+        (
+            0.0,
+            next(sequence),
+            procedures.register_descriptor(session, [1], "s", metadata, None),
+            None,
+        )
+        for _ in range(call_count)
+    ]
+    while events:
+        now, _, procedure, reply = heapq.heappop(events)
+        try:
+            effect = procedure.send(reply)
+        except OverloadedError:
+            refusal_count += 1
+            continue
+        is_request = isinstance(effect, HttpRequest)
+        request_count += is_request
+        delay, reply = (0.01, OVERLOADED) if is_request else (effect, None)
+        heapq.heappush(events, (now + delay, next(sequence), procedure, reply))
+    allowed_bytes = pacing.MAX_RETRY_CREDIT_BYTES + 61 * pacing.MIN_RETRY_BYTES_PER_SECOND
+    assert refusal_count == call_count
+    assert 0.8 * allowed_bytes < (request_count - call_count) * 16_000 < allowed_bytes
