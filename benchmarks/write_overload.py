@@ -13,6 +13,7 @@ import collections
 import contextlib
 import json
 import random
+import re
 import resource
 import subprocess
 import sys
@@ -31,6 +32,7 @@ CLIENT_COUNT = 3
 MEGABITS_PER_SECOND = 10
 OVERLOAD_FACTOR = 3
 WARMUP_DURATION = 10
+OUTCOMES = "saved", "refused", "unknown"
 URLS = [f"http://10.0.0.{host}:7400" for host in range(1, PEER_COUNT + 1)]
 
 
@@ -46,6 +48,10 @@ KINDS = {
     "default_bulk": Kind(5000, 1000, 1),
     "long_rows": Kind(1000, 6000, 1),
 }
+
+
+def describe_error(error):
+    return re.sub(r"[0-9a-f]{8,}|\d+", "N", str(error))[-90:]
 
 
 class MixedExchange(Exchange):
@@ -80,10 +86,14 @@ class Publisher:
                 await self.client.register_many(vectors, sources, metadata)
             self.row_counts["saved"] += row_count
         except BulkWriteError as error:
-            for outcome in ("saved", "refused", "unknown"):
+            for outcome in OUTCOMES:
                 self.row_counts[outcome] += len(getattr(error, outcome))
+            for unknown_error in error.unknown.values():
+                self.row_counts[describe_error(unknown_error)] += 1
         except TopicringError as error:
             self.row_counts["unknown" if isinstance(error, OutcomeUnknownError) else "refused"] += 1
+            if isinstance(error, OutcomeUnknownError):
+                self.row_counts[describe_error(error)] += 1
 
     async def run_load(self, duration, call_rate):
         """Start calls at `call_rate`, or in a closed loop if it is None. Await all of them."""
@@ -150,7 +160,7 @@ def measure_overload(exchange, kind, duration):
     row_rate, row_counts = measure_load(exchange, kind, duration, call_rate)
     print(
         f"  {row_rate / capacity:.0%} of the capacity, "
-        f"{row_counts['unknown'] / row_counts.total():.2%} unknown, "
+        f"{row_counts['unknown'] / sum(map(row_counts.__getitem__, OUTCOMES)):.2%} unknown, "
         f"{get_status(exchange, 1).term - first_term} new terms"
     )
     exchange.print_diagnosis()

@@ -35,6 +35,7 @@ from topicring.model.errors import (
     OverloadedError,
     TooLargeError,
     TopicringError,
+    UnavailableError,
 )
 
 # A batch ends earlier at the bytes of `BatchSizer`. One that a proxy finds too large is halved.
@@ -50,6 +51,7 @@ Outcome = api.BatchResult | TopicringError
 
 _MISSING = object()
 _NOT_SENT = TopicringError("the row was not sent, because an earlier row failed")
+_TIMED_OUT = UnavailableError("the row was not sent, because earlier rows used up the timeout")
 
 
 class _Batch:
@@ -63,13 +65,14 @@ class _Batch:
         self.call: RequestAttempts | None = None  # Set before its first request is sent.
         self.first_sent_index = 0  # Of that call.
         self.pending = list(range(row_count))
+        self.sent: list[int] = []  # The pending rows that the last attempt had.
+        self.attempted: set[int] = set()
         self.results: dict[int, api.BatchResult] = {}
         self._errors: dict[int, TopicringError] = {}
 
-    def record_response(
-        self, sent: list[int], response: api.BatchResponse, call: RequestAttempts
-    ) -> None:
-        """A pending row was in the first attempt, so `call.unknown_outcome` applies to it."""
+    def record_response(self, response: api.BatchResponse, call: RequestAttempts) -> None:
+        """`call.unknown_outcome` is of the attempts since the last response, and ends with it."""
+        sent = self.sent
         if len(response.results) != len(sent):
             raise OutcomeUnknownError(f"got {len(response.results)} results for {len(sent)} rows")
         self.pending = sorted(set(self.pending).difference(sent))
@@ -84,21 +87,26 @@ class _Batch:
             if is_retryable(error):
                 self.pending.append(index)
         self.pending.sort()
+        call.unknown_outcome = None
 
-    def select_pending_indices(self, max_bytes: int) -> list[int]:
-        """Return the pending rows of the first sources that reach `max_bytes`.
+    def select_next_part(self, max_bytes: int) -> None:
+        """Set `sent` to all pending rows, or if those are far too many, to about `max_bytes`."""
+        self.sent = self.pending
+        if self.estimate_bytes(self.pending) > 2 * max_bytes:
+            # Rows of one source may be one descriptor, which a key writes with only one content.
+            names, byte_count = set(), 0
+            for item in self.get_items(self.pending):
+                names.add(get_item_name(item))
+                if (byte_count := byte_count + estimate_item_bytes(item)) >= max_bytes:
+                    break
+            self.sent = [i for i in self.pending if get_item_name(self.items[i]) in names]
+        self.attempted.update(self.sent)
 
-        Rows of one source may be one descriptor, which a key can write with only one content.
-        """
-        names, byte_count = set(), 0
-        for item in self.get_items(self.pending):
-            names.add(get_item_name(item))
-            if (byte_count := byte_count + estimate_item_bytes(item)) >= max_bytes:
-                break
-        return [index for index in self.pending if get_item_name(self.items[index]) in names]
+    def estimate_bytes(self, indices: list[int]) -> int:
+        return self.byte_count * len(indices) // self.row_count
 
-    def are_overloaded(self, indices: list[int]) -> bool:
-        return all(isinstance(self._errors.get(index), OverloadedError) for index in indices)
+    def count_overloaded_rows(self, indices: list[int]) -> int:
+        return sum(isinstance(self._errors.get(index), OverloadedError) for index in indices)
 
     def get_items(self, indices: Iterable[int]) -> list[Item]:
         return [self.items[index] for index in indices]
@@ -112,12 +120,13 @@ class _Batch:
             index for index in indices if isinstance(self.get_outcome(index), OutcomeUnknownError)
         )
 
-    def record_error(self, error: TopicringError) -> None:
+    def record_error(self, error: TopicringError, indices: list[int] | None = None) -> None:
+        """Record `error` for `indices`, by default the pending rows."""
         if first_row := self.first_row + self.first_sent_index:
             error = type(error)(
                 f"in the batch that starts at row {first_row}: {error}", reason=error.reason
             )
-        for index in self.pending:
+        for index in self.pending if indices is None else indices:
             self._errors[index] = merge_errors(self._errors.get(index), error)
 
     def find_refused_indices(self, indices: Iterable[int]) -> list[int]:
@@ -279,7 +288,7 @@ class BulkWrite:
                 if not is_too_large or isinstance(error, OutcomeUnknownError):
                     batch.record_error(error)
             failed = [index for index in indices if index not in batch.results]
-            refused = batch.find_refused_indices(failed)
+            refused = batch.find_refused_indices(filter(batch.attempted.__contains__, failed))
             if not (yield from confirm_refusal(self._session, call, batch.get_items(refused))):
                 batch.record_unproven_refusals(refused)
             write.items = batch.get_unknown_items(failed)
@@ -329,51 +338,62 @@ class BulkWrite:
             yield from self._send_ids(batch, call)
 
     def _send_pending_rows(self, batch: _Batch, call: RequestAttempts) -> Procedure[None]:
-        """After an attempt has timed out, the rows are sent in parts, under the same key."""
-        session, start_time = self._session, self._session.clock()
-        sizer, has_timed_out = session.batch_sizer, False
-        sent: list[int] = []
-
-        def build_body() -> bytes:
-            max_bytes = sizer.get_max_bytes(session.clock())
-            sent[:] = batch.select_pending_indices(max_bytes) if has_timed_out else batch.pending
-            return encode_body(self._request_type(batch.get_items(sent)))
-
-        def record_duration() -> None:
-            now = session.clock()
-            sizer.record_duration(batch.byte_count, now - start_time, not batch.pending, now)
-
-        def shrink_body() -> bytes:
-            nonlocal has_timed_out
-            has_timed_out = True
-            record_duration()
-            return build_body()
-
+        """Rows that have become too many for one attempt are sent in parts, under the same key."""
         while True:
-            body = build_body()
-            if len(body) > self._max_body_bytes and len(batch.pending) > 1:
-                raise merge_errors(call.unknown_outcome, TooLargeError(f"{len(body)} bytes"))
-            try:
-                response = yield from call.send_request(
-                    "POST", self._path, body, api.BatchResponse, shrink_body
-                )
-            except TopicringError as error:
-                if _is_too_large(error):  # Later batches of about this size are split unsent.
-                    self._max_body_bytes = min(self._max_body_bytes, len(body) * 3 // 4)
-                raise
-            batch.record_response(sent, response, call)
-            record_duration()
+            yield from self._send_part(batch, call)
             if not batch.pending:
                 return
-            if not (failed := sorted(set(batch.pending).intersection(sent))):
-                continue
-            failed_bytes = len(body) * len(failed) // len(sent)
-            if failed_bytes < len(body):
-                session.retry_allowance.deposit_bytes(len(body) - failed_bytes)
-            call.avoid_peer()  # It may be this peer that is partitioned, rather than the ranges.
-            refused_bytes = failed_bytes if batch.are_overloaded(failed) else None
-            if not (yield from call.wait_for_retry(refused_bytes)):
+            if failed := sorted(set(batch.pending).intersection(batch.sent)):
+                overloaded_count = batch.count_overloaded_rows(failed)
+                if overloaded_count:
+                    call.record_overload(overloaded_count / len(batch.sent))
+                if overloaded_count < len(failed):
+                    call.avoid_peer()  # This peer may be partitioned, rather than the ranges.
+                may_continue = yield from call.wait_for_retry()
+            else:
+                may_continue = call.has_time_for_attempt(is_congested=True)
+            if not may_continue:
+                batch.record_error(
+                    _TIMED_OUT, [i for i in batch.pending if i not in batch.attempted]
+                )
                 return
+
+    def _send_part(self, batch: _Batch, call: RequestAttempts) -> Procedure[None]:
+        """Send until one attempt gets a result for each of its rows."""
+        sizer, clock = self._session.batch_sizer, self._session.clock
+        body_bytes, start_time = 0, 0.0
+
+        def record_attempt(failed_share: float) -> None:
+            byte_count, now = batch.estimate_bytes(batch.sent), clock()
+            sizer.record_attempt(byte_count, failed_share, now - start_time, now)
+
+        def build_body() -> bytes:
+            nonlocal body_bytes, start_time
+            if body_bytes:
+                record_attempt(failed_share=1.0)
+                # The next part may lack some of these rows.
+                batch.record_error(call.unknown_outcome or _NOT_SENT, batch.sent)
+            batch.select_next_part(sizer.get_max_bytes(start_time := clock()))
+            body = encode_body(self._request_type(batch.get_items(batch.sent)))
+            body_bytes = len(body)
+            if body_bytes > self._max_body_bytes and len(batch.pending) > 1:
+                unsent_bytes, body_bytes = body_bytes, 0
+                raise merge_errors(call.unknown_outcome, TooLargeError(f"{unsent_bytes} bytes"))
+            return body
+
+        batch.sent = batch.pending
+        try:
+            response = yield from call.send_request(
+                "POST", self._path, build_body, api.BatchResponse
+            )
+            batch.record_response(response, call)
+        except TopicringError as error:
+            if not _is_too_large(error):
+                batch.pending = batch.sent  # The others keep their own outcomes.
+            elif body_bytes:  # Later batches of about this size are split unsent.
+                self._max_body_bytes = min(self._max_body_bytes, body_bytes * 3 // 4)
+            raise
+        record_attempt(len(set(batch.pending).intersection(batch.sent)) / len(batch.sent))
 
     def _finish_batch(self, batch: _Batch) -> None:
         self._outcomes[batch.first_row] = list(map(batch.get_outcome, range(batch.row_count)))

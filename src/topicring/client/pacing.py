@@ -1,27 +1,34 @@
-"""How many bytes a client's writes send: the size of a batch, and the retries after refusals.
+"""How many bytes a client's writes send: in one batch, and to one peer at a time.
 
-Both are thread-safe without a lock: a lost update only misjudges one request.
 See journal/link-flow-control.md.
 """
 
+import heapq
 import math
+import threading
 
 from topicring.model.api import RegisterRequest
 
-# Four of them leave a 10 Mbit/s uplink, and commit on a range with such links, within one attempt.
-INITIAL_BATCH_BYTES = 1 << 20
+# Four of them commit within a few seconds on a range with links of 10 Mbit/s.
+INITIAL_BATCH_BYTES = 512 << 10
 MIN_BATCH_BYTES = 128 << 10
 MAX_BATCH_BYTES = 10 << 20  # A peer accepts that well within a deadline.
-TARGET_BATCH_DURATION = 5.0  # A third of an attempt.
-MAX_BATCH_GROWTH = 8
+TARGET_BATCH_DURATION = 4.0  # A quarter of an attempt.
+MAX_BATCH_GROWTH = 16
 BATCH_SIZE_LIFETIME = 30.0
 _COORDINATE_BYTES = 20  # As JSON.
 _ROW_OVERHEAD_BYTES = 40
 
-# Retries after overload refusals may send as many bytes as were saved, and this many each second.
-MIN_RETRY_BYTES_PER_SECOND = 128 << 10
-MAX_RETRY_CREDIT_BYTES = 4 << 20
-MIN_REQUEST_BYTES = 1024  # With its headers, and those of its packets.
+# A write that takes this long, or an overload refusal, shrinks the window of its URL by this share.
+CONGESTED_DURATION = 6.0
+WINDOW_DECREASE = 0.3
+MIN_WINDOW_BYTES = 16 << 10
+WINDOW_GROWTH = 0.25  # In each round trip.
+# Refused bytes stay in the window as if they left at this rate, or refusals would fill the link.
+REFUSED_BYTES_PER_SECOND = 64 << 10
+REFUSAL_HOLD_DURATIONS = 1.0, 4.0  # The least and the most.
+WINDOW_LIFETIME = 10.0  # After it last shrank, or held a write back.
+REQUEST_OVERHEAD_BYTES = 1024  # Its headers, and those of its packets.
 
 
 def estimate_item_bytes(item: RegisterRequest | str) -> int:
@@ -33,7 +40,10 @@ def estimate_item_bytes(item: RegisterRequest | str) -> int:
 
 
 class BatchSizer:
-    """Sizes batches to take TARGET_BATCH_DURATION, whichever link or range limits their rate."""
+    """Sizes batches to take TARGET_BATCH_DURATION, whichever link or range limits their rate.
+
+    Thread-safe without a lock: a lost update only misjudges one batch.
+    """
 
     def __init__(self) -> None:
         self._max_bytes = INITIAL_BATCH_BYTES
@@ -44,34 +54,77 @@ class BatchSizer:
             self._max_bytes = INITIAL_BATCH_BYTES
         return self._max_bytes
 
-    def record_duration(self, byte_count: int, duration: float, is_saved: bool, now: float) -> None:
-        """A batch of `byte_count` has taken `duration` so far."""
+    def record_attempt(
+        self, byte_count: int, failed_share: float, duration: float, now: float
+    ) -> None:
+        """An attempt of `byte_count` has ended, and `failed_share` of its rows must be resent."""
         max_bytes = self.get_max_bytes(now)
         ratio = TARGET_BATCH_DURATION / max(duration, TARGET_BATCH_DURATION / MAX_BATCH_GROWTH)
+        if failed_share:
+            ratio = min(ratio, 1 - failed_share / 2)
+        estimate = int(ratio * byte_count)
         if ratio < 1:
-            max_bytes = min(max_bytes, int(ratio * byte_count))
-        elif is_saved:
-            max_bytes = max(max_bytes, int(ratio * byte_count))
+            max_bytes = min(max_bytes, estimate)
+        else:
+            # The first of several concurrent batches is the fastest, so the later ones correct it.
+            # The duration of a short one says little about its bytes.
+            is_sample = duration > TARGET_BATCH_DURATION / 2 and byte_count >= MIN_BATCH_BYTES
+            max_bytes = estimate if is_sample else max(max_bytes, estimate)
         self._max_bytes = min(max(max_bytes, MIN_BATCH_BYTES), MAX_BATCH_BYTES)
         self._expiry = now + BATCH_SIZE_LIFETIME
 
 
-class RetryAllowance:
-    """Without it, each refused write would add its retries to the load that has caused that."""
+class UploadWindow:
+    """Bounds the bytes of all calls' writes to one URL, once that URL has shown congestion.
+
+    A peer can refuse a body only after it has crossed the peer's downlink. So the excess of an
+    overload, and every retry, must wait in the client.
+    """
 
     def __init__(self) -> None:
-        self._credit_bytes = 0.0
-        self._refill_time = -math.inf
+        self._lock = threading.Lock()
+        self._max_bytes = math.inf
+        self._used_bytes = 0
+        self._refusals: list[tuple[float, int]] = []  # A heap of release times, with their bytes.
+        self._decrease_time = self._expiry = -math.inf
 
-    def deposit_bytes(self, byte_count: int) -> None:
-        """Record a body that was saved."""
-        self._credit_bytes += max(byte_count, MIN_REQUEST_BYTES)
+    def is_open(self, now: float, is_urgent: bool) -> bool:
+        """Return whether a body of any size may be sent now."""
+        with self._lock:
+            while self._refusals and self._refusals[0][0] <= now:
+                self._used_bytes -= heapq.heappop(self._refusals)[1]
+            if now >= self._expiry:
+                self._max_bytes = math.inf
+            elif self._used_bytes >= self._max_bytes * (2 if is_urgent else 1):
+                self._expiry = now + WINDOW_LIFETIME
+                return False
+            return True
 
-    def withdraw_bytes(self, byte_count: int, now: float) -> bool:
-        """Return whether a retry may be sent now. However large, one may be sent each second."""
-        refill_bytes = MIN_RETRY_BYTES_PER_SECOND * max(now - self._refill_time, 0.0)
-        credit_bytes = min(self._credit_bytes + refill_bytes, MAX_RETRY_CREDIT_BYTES)
-        if is_allowed := credit_bytes > 0:
-            credit_bytes -= max(byte_count, MIN_REQUEST_BYTES)
-        self._credit_bytes, self._refill_time = max(credit_bytes, -MIN_RETRY_BYTES_PER_SECOND), now
-        return is_allowed
+    def start_upload(self, body_bytes: int) -> None:
+        with self._lock:
+            self._used_bytes += body_bytes + REQUEST_OVERHEAD_BYTES
+
+    def finish_upload(self, body_bytes: int, start_time: float, now: float, is_saved: bool) -> None:
+        byte_count = body_bytes + REQUEST_OVERHEAD_BYTES
+        with self._lock:
+            if now - start_time >= CONGESTED_DURATION:
+                self._decrease_limit(self._used_bytes, 1.0, start_time, now)
+            elif is_saved and 2 * self._used_bytes >= self._max_bytes:
+                self._max_bytes += WINDOW_GROWTH * byte_count
+            self._used_bytes -= byte_count
+
+    def record_refusal(self, body_bytes: int, share: float, start_time: float, now: float) -> None:
+        """Record that `share` of a finished upload was refused as an overload."""
+        byte_count = body_bytes + REQUEST_OVERHEAD_BYTES
+        refused_bytes, (min_hold, max_hold) = int(share * byte_count), REFUSAL_HOLD_DURATIONS
+        hold_duration = min(max(refused_bytes / REFUSED_BYTES_PER_SECOND, min_hold), max_hold)
+        with self._lock:
+            self._decrease_limit(self._used_bytes + byte_count, share, start_time, now)
+            self._used_bytes += refused_bytes
+            heapq.heappush(self._refusals, (now + hold_duration, refused_bytes))
+
+    def _decrease_limit(self, used_bytes: int, share: float, start_time: float, now: float) -> None:
+        if start_time > self._decrease_time:  # An earlier upload shows the same congestion.
+            max_bytes = (1 - share * WINDOW_DECREASE) * min(self._max_bytes, used_bytes)
+            self._max_bytes = max(max_bytes, MIN_WINDOW_BYTES)
+            self._decrease_time, self._expiry = now, now + WINDOW_LIFETIME

@@ -12,7 +12,7 @@ import msgspec
 
 from topicring.client.claims import decode_claims
 from topicring.client.effects import HttpRequest, HttpResponse, Procedure, Reply, TransportFailure
-from topicring.client.pacing import BatchSizer, RetryAllowance
+from topicring.client.pacing import BatchSizer, UploadWindow
 from topicring.client.peers import PeerSelector, is_confidential, normalize_url
 from topicring.client.refusals import decode_error, is_state_dependent, may_have_accepted_token
 from topicring.model.api import (
@@ -53,6 +53,9 @@ RESPONSE_MARGIN = 1.0
 URLS_PER_ROUND = 3
 MIN_BACKOFF = 0.1
 MAX_BACKOFF = 2.0
+# A write that waits for an `UploadWindow` asks again after this share of its wait so far.
+WINDOW_POLL_SHARE = 0.25
+MIN_WINDOW_POLL_INTERVAL = 0.01
 # By default, a client that has never reached a peer gives up after this many tries of each URL.
 FIRST_CONTACT_TRIES = 2
 
@@ -113,7 +116,7 @@ class Session:
         self.clock = clock
         self.selector = PeerSelector()
         self.batch_sizer = BatchSizer()
-        self.retry_allowance = RetryAllowance()
+        self._upload_windows: dict[tuple[int, str], UploadWindow] = {}  # By process id and URL.
         # Has no state, so forked processes never share idempotency keys.
         self.rng = random.SystemRandom()
         self.has_reached_peer = False
@@ -140,6 +143,11 @@ class Session:
     def write_rate(self) -> int:
         """Of the token, in descriptors a second. 0 means no limit."""
         return claims.write_rate if (claims := decode_claims(self._token)) else 0
+
+    def get_upload_window(self, url: str) -> UploadWindow:
+        """A forked child has none of its parent's requests in flight."""
+        key = os.getpid(), url
+        return self._upload_windows.get(key) or self._upload_windows.setdefault(key, UploadWindow())
 
     def get_publisher(self) -> str:
         self.check_write_access()
@@ -207,6 +215,12 @@ class RequestAttempts:
         if len(self._urls) > 1:  # A silent peer must leave time to ask another.
             self._attempt_timeout = min(self._attempt_timeout, timeout / 2)
         self._deadline = session.clock() + timeout
+        # An attempt with no time for its reply would turn a refusal into an unknown outcome. That
+        # time is longer under congestion.
+        self._min_attempt_timeout = self._attempt_timeout / 10
+        self._min_congested_timeout = min(self._attempt_timeout, timeout / 2) / 2
+        self._last_upload: tuple[UploadWindow, int, float] | None = None  # Its bytes and start.
+        self._is_cancellation = idempotency_key is not None
         self._url = self._urls[0]  # Of the last attempt.
         self._failure_count = 0
         self._backoff = MIN_BACKOFF
@@ -242,24 +256,35 @@ class RequestAttempts:
     def get_remaining_time(self) -> float:
         return max(self._deadline - self._session.clock(), 0.001)
 
+    def has_time_for_attempt(self, delay: float = 0.0, is_congested: bool = False) -> bool:
+        min_timeout = self._min_congested_timeout if is_congested else self._min_attempt_timeout
+        return self._session.clock() + delay + min_timeout < self._deadline
+
     def send_request(
         self,
         method: str,
         target: str,
-        body: bytes | None,
+        body: bytes | Callable[[], bytes] | None,
         response_type: type[T],
-        shrink_body: Callable[[], bytes] | None = None,
     ) -> Procedure[T]:
         """Repeat the request until it succeeds, is refused permanently, or the deadline passes.
 
-        After an attempt that has timed out, `shrink_body` returns the body of the next ones.
+        A callable `body` is called just before each attempt.
         """
         session = self._session
+        failure: TopicringError | None = None
         while True:
             self._url = session.selector.choose_url(
                 self._urls, session.clock(), self._should_rotate
             )
-            reply = yield self._build_request(method, target, body)
+            if self._is_write and not (yield from self._wait_for_window()):
+                unsent = OverloadedError("earlier writes of this client have congested the ring")
+                raise merge_errors(self.unknown_outcome, failure or unsent)
+            data = body() if callable(body) else body
+            if self._is_write:
+                reply = yield from self._send_in_window(method, target, data)
+            else:
+                reply = yield self._build_request(method, target, data)
             if reply is None:
                 raise TypeError("reply must be an HttpResponse or a TransportFailure, got None")
             try:
@@ -268,30 +293,62 @@ class RequestAttempts:
                 failure = error
             else:
                 session.selector.record_success(self._url)
-                if self._is_write and isinstance(reply, HttpResponse) and reply.status == 200:
-                    session.retry_allowance.deposit_bytes(len(body or b""))
                 return result
             if isinstance(failure, OutcomeUnknownError):
                 self.unknown_outcome = failure
+            elif isinstance(failure, OverloadedError):
+                self.record_overload(1.0)
             if is_retryable(failure) or self._url in self._foreign_urls:
                 self.avoid_peer()
                 has_peer_url = not self._foreign_urls.issuperset(self._urls)
-                refused_bytes = len(body or b"") if isinstance(failure, OverloadedError) else None
-                if has_peer_url and (yield from self.wait_for_retry(refused_bytes)):
-                    if shrink_body and _has_timed_out(reply):
-                        body = shrink_body()
+                if has_peer_url and (yield from self.wait_for_retry()):
                     continue
             raise merge_errors(self.unknown_outcome, failure)
+
+    def record_overload(self, refused_share: float) -> None:
+        """Record that this share of the last attempt's body was refused as an overload."""
+        if self._last_upload is not None:
+            window, body_bytes, start_time = self._last_upload
+            window.record_refusal(body_bytes, refused_share, start_time, self._session.clock())
+
+    def _wait_for_window(self) -> Procedure[bool]:
+        """Wait for the window of `_url`, which may change. Return False if the call must end."""
+        session = self._session
+        now = start_time = session.clock()
+        # A call that has sent nothing yet is certainly refused, so it is the one that should wait.
+        is_urgent = self._is_cancellation or self._last_upload is not None
+        while not session.get_upload_window(self._url).is_open(now, is_urgent):
+            delay = max(WINDOW_POLL_SHARE * (now - start_time), MIN_WINDOW_POLL_INTERVAL)
+            delay = min(delay, MAX_BACKOFF) * session.rng.uniform(0.5, 1.5)
+            if not self.has_time_for_attempt(delay, is_congested=True):
+                return False
+            yield delay
+            now = session.clock()
+            if session.close_count != self._close_count:
+                return False
+            self._url = session.selector.choose_url(self._urls, now, should_rotate=True)
+        return True
+
+    def _send_in_window(
+        self, method: str, target: str, body: bytes | None
+    ) -> Procedure[Reply | None]:
+        window, clock = self._session.get_upload_window(self._url), self._session.clock
+        body_bytes, start_time, reply = len(body or b""), clock(), None
+        self._last_upload = window, body_bytes, start_time
+        window.start_upload(body_bytes)
+        try:
+            reply = yield self._build_request(method, target, body)
+            return reply
+        finally:
+            is_saved = isinstance(reply, HttpResponse) and reply.status == 200
+            window.finish_upload(body_bytes, start_time, clock(), is_saved)
 
     def avoid_peer(self) -> None:
         """Make later attempts and calls prefer another URL than that of the last attempt."""
         self._session.selector.record_failure(self._url, self._session.clock())
 
-    def wait_for_retry(self, refused_bytes: int | None = None) -> Procedure[bool]:
-        """Back off if a round of URLs has failed. Return whether to make another attempt.
-
-        `refused_bytes` is the size of the next body, if the last was refused as an overload.
-        """
+    def wait_for_retry(self) -> Procedure[bool]:
+        """Back off if a round of URLs has failed. Return whether to make another attempt."""
         session = self._session
         self._failure_count += 1
         is_first_contact = self._has_default_timeout and not session.has_reached_peer
@@ -299,27 +356,15 @@ class RequestAttempts:
             return False
         delay = 0.0
         # Every URL leads a write to the same leader, so another one would refuse it too.
-        must_wait = self._is_write and self._retry_after
+        must_wait = self._is_write and self._retry_after > 0
         if must_wait or self._failure_count % min(len(self._urls), URLS_PER_ROUND) == 0:
-            delay, self._retry_after = self._retry_after + self._draw_backoff(), 0.0
-        # A retry that can resolve an unknown outcome is worth its bytes.
-        is_limited = self._is_write and refused_bytes is not None and not self.unknown_outcome
-        while True:
-            # An attempt with no time for its reply would turn a refusal into an unknown outcome.
-            if session.clock() + delay + self._attempt_timeout / 10 >= self._deadline:
-                return False
-            if delay:
-                yield delay
-            if session.close_count != self._close_count:
-                return False
-            allowance = session.retry_allowance
-            if not is_limited or allowance.withdraw_bytes(refused_bytes or 0, session.clock()):
-                return True
-            delay = self._draw_backoff()
-
-    def _draw_backoff(self) -> float:
-        backoff, self._backoff = self._backoff, min(2 * self._backoff, MAX_BACKOFF)
-        return backoff * self._session.rng.uniform(0.5, 1.0)
+            delay = self._retry_after + self._backoff * session.rng.uniform(0.5, 1.0)
+            self._backoff, self._retry_after = min(2 * self._backoff, MAX_BACKOFF), 0.0
+        if not self.has_time_for_attempt(delay, must_wait):
+            return False
+        if delay:
+            yield delay
+        return session.close_count == self._close_count
 
     def _build_request(self, method: str, target: str, body: bytes | None) -> HttpRequest:
         def rebuild_request() -> HttpRequest:
@@ -392,12 +437,6 @@ class RequestAttempts:
             if not self._is_write:
                 return TopicringError(message)
         return lost_reply_type(message)
-
-
-def _has_timed_out(reply: Reply) -> bool:
-    return isinstance(reply, TransportFailure) and any(
-        isinstance(error, TimeoutError) for error in (reply.error, reply.error.__cause__)
-    )
 
 
 def _describe_exception(error: Exception) -> str:

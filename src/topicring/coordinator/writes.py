@@ -486,7 +486,9 @@ class _SpanWrite:
             error.__traceback__ = None  # It refers to this frame, which refers to it by `call`.
             traced.failure = error.code
             if str(error) == CONGESTION_MESSAGE:
-                self._context.write_admission.record_congestion(flow, self._estimate_bytes())
+                self._context.write_admission.record_congestion(
+                    flow, self._estimate_bytes(), start_timeout
+                )
             return self._handle_error(peer, error)
         finally:
             traced.duration = get_time() - traced.send_time

@@ -1,5 +1,6 @@
 """The sizes of batches and the retries after refusals, on a virtual clock."""
 
+import collections
 import heapq
 import itertools
 import json
@@ -16,6 +17,7 @@ from tests.support.client.scripted_replies import (
 )
 from topicring.client import bulk, pacing, procedures
 from topicring.client.effects import HttpRequest, HttpResponse
+from topicring.client.errors import BulkWriteError
 from topicring.client.retry import Session
 from topicring.model.errors import OverloadedError
 
@@ -106,6 +108,16 @@ def test_batch_that_times_out_is_resent_in_parts_that_keep_each_source_whole():
     assert sum(len(set(part)) for part in parts) == 1000
 
 
+def test_rows_of_a_timed_out_batch_stay_unknown_if_their_part_is_never_sent():
+    uplink = SlowUplink(100e6)
+    uplink.register_rows(list_sources(5000))
+    uplink.bytes_per_second = 100_000
+    with pytest.raises(BulkWriteError) as failure:
+        uplink.register_rows(list_sources(2000))
+    assert failure.value.saved
+    assert len(failure.value.saved) + len(failure.value.unknown) == 2000
+
+
 def test_write_waits_for_retry_after_although_other_urls_remain():
     shell = ScriptedShell(OVERLOADED, REGISTERED)
     shell.register_row()
@@ -122,30 +134,56 @@ def test_read_asks_another_url_at_once():
     assert shell.now < 0.01
 
 
-def test_refused_calls_share_one_allowance_of_retries():
-    now, sequence, request_count = 0.0, itertools.count(), 0
-    session = Session(URLS, "secret", clock=lambda: now)
-    metadata, call_count, refusal_count = {"text": "x" * 16_000}, 500, 0
+def run_open_loop(call_rate, commit_rate, duration):
+    """Write to a range that queues 2 s of writes, and refuses the rest. Count what happens."""
+    now, busy_until, sequence, counts = 0.0, 0.0, itertools.count(), collections.Counter()
+    session, metadata = Session(URLS, "secret", clock=lambda: now), {"text": "x" * 4000}
     events = [
         (
-            0.0,
+            index / call_rate,
             next(sequence),
             procedures.register_descriptor(session, [1], "s", metadata, None),
             None,
         )
-        for _ in range(call_count)
+        for index in range(duration * call_rate)
     ]
     while events:
         now, _, procedure, reply = heapq.heappop(events)
         try:
             effect = procedure.send(reply)
-        except OverloadedError:
-            refusal_count += 1
+        except (StopIteration, OverloadedError) as end:
+            counts["saved" if isinstance(end, StopIteration) else "refused"] += 1
             continue
-        is_request = isinstance(effect, HttpRequest)
-        request_count += is_request
-        delay, reply = (0.01, OVERLOADED) if is_request else (effect, None)
-        heapq.heappush(events, (now + delay, next(sequence), procedure, reply))
-    allowed_bytes = pacing.MAX_RETRY_CREDIT_BYTES + 61 * pacing.MIN_RETRY_BYTES_PER_SECOND
-    assert refusal_count == call_count
-    assert 0.8 * allowed_bytes < (request_count - call_count) * 16_000 < allowed_bytes
+        counts["requests" if isinstance(effect, HttpRequest) else "waits"] += 1
+        if not isinstance(effect, HttpRequest):
+            due_time, reply = now + effect, None
+        elif busy_until > now + 2:
+            due_time, reply = now + 0.01, OVERLOADED
+        else:
+            due_time = busy_until = max(busy_until, now) + 1 / commit_rate
+            reply = REGISTERED
+        heapq.heappush(events, (due_time, next(sequence), procedure, reply))
+    counts["capacity"] = commit_rate * now
+    return counts
+
+
+def test_excess_of_an_overload_waits_in_the_client():
+    counts = run_open_loop(call_rate=120, commit_rate=40, duration=60)
+    assert counts["saved"] > 0.9 * counts["capacity"]
+    assert counts["refused"] > 1000
+    assert counts["requests"] < 1.3 * counts["saved"]
+
+
+def test_load_that_fits_never_waits():
+    counts = run_open_loop(call_rate=1000, commit_rate=1001, duration=3)
+    assert (counts["saved"], counts["waits"]) == (3000, 0)
+
+
+def test_window_ends_with_the_congestion():
+    window = pacing.UploadWindow()
+    window.record_refusal(1 << 20, 1.0, 0.0, 0.1)
+    assert not window.is_open(0.2, is_urgent=False)
+    assert window.is_open(0.2, is_urgent=True)
+    window.start_upload(100 << 20)
+    now = 0.2 + pacing.WINDOW_LIFETIME
+    assert window.is_open(now, is_urgent=False)

@@ -10,7 +10,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from tests.support.fake_peer import create_intervals, create_record
 from tests.support.http_requests import register_rows
-from topicring.model.errors import OutcomeUnknownError, UnavailableError
+from topicring.model.errors import OutcomeUnknownError, OverloadedError, UnavailableError
 from topicring.model.impairment import Impairment
 from topicring.model.manifest import Fit
 from topicring.model.request_id import format_request_id, generate_request_id, get_issue_time
@@ -69,6 +69,14 @@ def test_batch_results_are_in_request_order(server, row_count):
     assert response.body["results"] == [{"id": key} for key in keys]
     response = server.send_request("POST", "/v1/descriptors/delete", {"ids": keys})
     assert response.body["results"] == [{"id": key, "deleted": True} for key in keys]
+
+
+@pytest.mark.parametrize(
+    ("error_type", "expected"), [(OverloadedError, "1"), (UnavailableError, None)]
+)
+def test_batch_with_overloaded_items_has_retry_after(server, error_type, expected):
+    server.coordinator.row_errors = [None, error_type("reason")]
+    assert register_rows(server, 2).headers["Retry-After"] == expected
 
 
 def test_batch_with_failed_items_is_207(server):

@@ -8,7 +8,7 @@ from tests.support.simulation.interface import Shaper
 from tests.support.transport import STORE, simulate
 from topicring.model.errors import OverloadedError
 from topicring.raft.core.window import INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES, SendWindow
-from topicring.replica.writes.admission import MAX_PAUSE_DURATION, Flow, WriteAdmission
+from topicring.replica.writes.admission import MAX_PAUSE_FRACTION, Flow, WriteAdmission
 
 BYTES_PER_SECOND = 1_250_000
 HARVESTER, OTHER = Flow(1, b"harvester", True), Flow(1, b"other", True)
@@ -50,13 +50,13 @@ async def test_link_is_shared_by_publishers_and_refuses_before_sending(fabric, a
 @simulate
 async def test_refusal_of_a_leader_is_repeated_for_its_flow_only(fabric, a, b):
     admission = WriteAdmission(a.endpoint, a.host.get_time)
-    admission.record_congestion(HARVESTER, 256 << 10)
+    admission.record_congestion(HARVESTER, 256 << 10, 10.0)
     with pytest.raises(OverloadedError):
         await admission.acquire_turn(b.peer, HARVESTER, 1000, 1.0)
     await admission.acquire_turn(b.peer, HARVESTER, 1000, 1.0, is_repeat=True)
     for flow in (OTHER, HARVESTER._replace(is_bulk=False), HARVESTER._replace(group_id=2)):
         await admission.acquire_turn(b.peer, flow, 1000, 1.0)
-    await asyncio.sleep(1.1 * MAX_PAUSE_DURATION)
+    await asyncio.sleep(11 * MAX_PAUSE_FRACTION)
     await admission.acquire_turn(b.peer, HARVESTER, 1000, 1.0)
 
 

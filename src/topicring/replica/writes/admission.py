@@ -20,9 +20,10 @@ from topicring.transport.endpoint import Endpoint
 # always have one write there.
 LINK_WINDOW_BYTES = 32 << 10
 # After a refusal, a flow pauses for as long as the refused bytes take at this rate, so its refused
-# writes take about 5% of a 10 Mbit/s link. The leader's queue outlasts the longest pause.
+# writes take about 5% of a 10 Mbit/s link. The leader's queue holds nearly a timeout of work, which
+# outlasts the longest pause.
 REFUSED_BYTES_PER_SECOND = 64 << 10
-MAX_PAUSE_DURATION = 1.0
+MAX_PAUSE_FRACTION = 0.3
 # A write leaves the rest of its timeout to the leader. A small one is refused sooner.
 MAX_WAIT_FRACTION = 0.4
 MAX_SMALL_WAIT = 2.0
@@ -67,14 +68,14 @@ class WriteAdmission:
         self._queues: dict[str, WriteQueue] = {}  # By peer name. Only those that hold a ticket.
         self._resume_times: dict[Flow, float] = {}  # In the order of their last refusals.
 
-    def record_congestion(self, flow: Flow, byte_count: int) -> None:
-        """Record that the next peer has refused `byte_count` bytes with CONGESTION_MESSAGE."""
+    def record_congestion(self, flow: Flow, byte_count: int, timeout: float) -> None:
+        """Record that the next peer has refused a write with CONGESTION_MESSAGE."""
         resume_times, now = self._resume_times, self._get_time()
         start_time = max(resume_times.pop(flow, now), now)
         while resume_times and resume_times[oldest := next(iter(resume_times))] <= now:
             del resume_times[oldest]
         resume_time = start_time + byte_count / REFUSED_BYTES_PER_SECOND
-        resume_times[flow] = min(resume_time, now + MAX_PAUSE_DURATION)
+        resume_times[flow] = min(resume_time, max(start_time, now + MAX_PAUSE_FRACTION * timeout))
 
     async def acquire_turn(
         self, peer: PeerInfo, flow: Flow, byte_count: int, max_wait: float, is_repeat: bool = False

@@ -57,7 +57,7 @@ async def relay_write(
         raise OutcomeUnknownError(str(error.with_traceback(None))) from None
     except OverloadedError as error:
         if str(error) == CONGESTION_MESSAGE:
-            admission.record_congestion(flow, byte_count)
+            admission.record_congestion(flow, byte_count, relayed.timeout)
         raise
     finally:
         call.cancel()  # Drops the request if it is still queued.
