@@ -51,6 +51,7 @@ class Exchange:
     def __init__(self, python, directory, cleanup):
         self.directory, self.cleanup, self.processes = directory, cleanup, {}
         self.mtu = 1500
+        self.http_options = ["--behind-tls-proxy"]
         self._python = python
         self._environment = os.environ | {
             "TOPICRING_EXCHANGE_DIR": str(directory / "exchange"),
@@ -117,7 +118,7 @@ class Exchange:
                 self.label_host(host),
             ),
             *("--peer-listen", f"10.0.0.{host}:7401", "--http-listen", f"10.0.0.{host}:7400"),
-            *("--join", "10.0.0.1:7401", "--join", "10.0.0.2:7401", "--behind-tls-proxy"),
+            *("--join", "10.0.0.1:7401", "--join", "10.0.0.2:7401", *self.http_options),
         ]
         with (self.directory / f"{host}.log").open("a") as log:
             self.processes[host] = self.start_process(command, stderr=log)

@@ -1,7 +1,8 @@
 """Three times the sustainable load of each kind of write, on 5 real peers with 10 Mbit/s links.
 
 A closed loop measures the capacity. Then `AsyncClient`s, with their own retries and defaults, start
-calls at three times that rate. Needs root, iproute2 and nftables. `--python` selects the peers'
+calls at three times that rate. Needs root, iproute2, nftables and openssl.
+`--python` selects the peers'
 release, and `--older-python` that of every second peer.
 
     python benchmarks/write_overload.py single small_batches default_bulk long_rows
@@ -15,6 +16,7 @@ import json
 import random
 import re
 import resource
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -25,7 +27,7 @@ from typing import NamedTuple
 
 from gray_failures import Exchange, run_shell
 
-from topicring import AsyncClient, BulkWriteError, OutcomeUnknownError, TopicringError
+from topicring import AsyncClient, BulkWriteError, Client, OutcomeUnknownError, TopicringError
 
 PEER_COUNT = 5
 CLIENT_COUNT = 3
@@ -33,7 +35,7 @@ MEGABITS_PER_SECOND = 10
 OVERLOAD_FACTOR = 3
 WARMUP_DURATION = 10
 OUTCOMES = "saved", "refused", "unknown"
-URLS = [f"http://10.0.0.{host}:7400" for host in range(1, PEER_COUNT + 1)]
+ADDRESSES = [f"10.0.0.{host}" for host in range(1, PEER_COUNT + 1)]
 
 
 class Kind(NamedTuple):
@@ -54,8 +56,26 @@ def describe_error(error):
     return re.sub(r"[0-9a-f]{8,}|\d+", "N", str(error))[-90:]
 
 
+def create_client(client_type, addresses, token, certificate_path):
+    context = certificate_path and ssl.create_default_context(cafile=certificate_path)
+    urls = [f"{'https' if context else 'http'}://{address}:7400" for address in addresses]
+    return client_type(urls, token, allow_insecure_token=True, ssl_context=context)
+
+
 class MixedExchange(Exchange):
-    older_python = None
+    older_python = certificate_path = None
+
+    def enable_https(self):
+        path = self.certificate_path = self.directory / "https.pem"
+        names = ",".join(f"IP:{address}" for address in ADDRESSES)
+        run_shell(
+            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=ring "
+            f"-addext subjectAltName={names} -keyout {path} -out {path} 2>/dev/null"
+        )
+        self.http_options = ["--http-cert", str(path), "--http-key", str(path)]
+
+    def connect(self, host):
+        return create_client(Client, [ADDRESSES[host - 1]], self._token, self.certificate_path)
 
     def start_peer(self, host, name=None):
         python = self._python
@@ -65,8 +85,8 @@ class MixedExchange(Exchange):
 
 
 class Publisher:
-    def __init__(self, token, kind):
-        self.client = AsyncClient(URLS, token, allow_insecure_token=True)
+    def __init__(self, client, kind):
+        self.client = client
         self.row_counts = collections.Counter()
         self._kind, self._rng = kind, random.Random()
         letters = "abcdefghijklmnopqrstuvwxyz"
@@ -114,8 +134,9 @@ class Publisher:
         return self.row_counts
 
 
-def run_publisher(token, kind, duration, call_rate):
-    return asyncio.run(Publisher(token, kind).run_load(duration, call_rate))
+def run_publisher(token, certificate_path, kind, duration, call_rate):
+    client = create_client(AsyncClient, ADDRESSES, token, certificate_path)
+    return asyncio.run(Publisher(client, kind).run_load(duration, call_rate))
 
 
 def count_sent_bytes(host):
@@ -135,7 +156,8 @@ def measure_load(exchange, kind, duration, call_rate=None):
         return get_status(exchange, leader).descriptor_count, count_sent_bytes(leader), time.time()
 
     with ProcessPoolExecutor(CLIENT_COUNT) as pool:
-        arguments = exchange._token, kind, WARMUP_DURATION + duration, call_rate
+        total_duration = WARMUP_DURATION + duration
+        arguments = exchange._token, exchange.certificate_path, kind, total_duration, call_rate
         futures = [pool.submit(run_publisher, *arguments) for _ in range(CLIENT_COUNT)]
         time.sleep(WARMUP_DURATION)
         first_sample = take_sample()
@@ -171,6 +193,7 @@ def main():
     parser.add_argument("kinds", nargs="+", choices=KINDS)
     parser.add_argument("--python", default=sys.executable)
     parser.add_argument("--older-python")
+    parser.add_argument("--plain-http", action="store_true", help="refusals then need cancelling")
     parser.add_argument("--duration", type=float, default=50, help="seconds after the warm-up")
     parser.add_argument("--kind-in-namespace", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
@@ -185,6 +208,8 @@ def main():
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:
         exchange = MixedExchange(arguments.python, Path(directory), cleanup)
         exchange.older_python = arguments.older_python
+        if not arguments.plain_http:
+            exchange.enable_https()
         measure_overload(exchange, KINDS[name], arguments.duration)
 
 

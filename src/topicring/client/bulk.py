@@ -269,6 +269,7 @@ class BulkWrite:
         write = RunningWrite(batch.get_items(indices))
         try:
             self._session.check_open(self._close_count)
+            yield from call.wait_for_turn()
             are_cancelled = yield from self._cancel_unknown_rows(call, write.items)
         except TopicringError as error:
             batch.record_error(error)

@@ -88,13 +88,17 @@ class UploadWindow:
         self._refusals: list[tuple[float, int]] = []  # A heap of release times, with their bytes.
         self._decrease_time = self._expiry = -math.inf
 
-    def is_open(self, now: float, is_urgent: bool) -> bool:
-        """Return whether a body of any size may be sent now."""
+    def is_open(self, now: float, is_urgent: bool, has_waited: bool = False) -> bool:
+        """Return whether a body of any size may be sent now.
+
+        An urgent one continues a call. One that `has_waited`, for another URL, shows a congestion.
+        """
         with self._lock:
             while self._refusals and self._refusals[0][0] <= now:
                 self._used_bytes -= heapq.heappop(self._refusals)[1]
-            if now >= self._expiry:
-                self._max_bytes = math.inf
+            if now >= self._expiry:  # All waiting calls would take a URL without a limit at once.
+                self._max_bytes = self._used_bytes + MIN_WINDOW_BYTES if has_waited else math.inf
+                self._expiry = now + WINDOW_LIFETIME if has_waited else -math.inf
             elif self._used_bytes >= self._max_bytes * (2 if is_urgent else 1):
                 self._expiry = now + WINDOW_LIFETIME
                 return False
@@ -120,6 +124,8 @@ class UploadWindow:
         hold_duration = min(max(refused_bytes / REFUSED_BYTES_PER_SECOND, min_hold), max_hold)
         with self._lock:
             self._decrease_limit(self._used_bytes + byte_count, share, start_time, now)
+            if start_time <= self._decrease_time < now:  # It was beyond what the ring accepted.
+                self._max_bytes = max(self._max_bytes - refused_bytes, MIN_WINDOW_BYTES)
             self._used_bytes += refused_bytes
             heapq.heappush(self._refusals, (now + hold_duration, refused_bytes))
 

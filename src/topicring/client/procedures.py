@@ -69,6 +69,7 @@ def delete_descriptor(
 def _write_item(
     session: Session, call: RequestAttempts, item: Item, attempts: Procedure[T]
 ) -> Procedure[T]:
+    yield from call.wait_for_turn()
     if session.unknown_writes:
         yield from cancel_unknown_writes(session, call, [item])
     with track_write(session, call, RunningWrite([item])) as write:

@@ -59,6 +59,7 @@ MIN_WINDOW_POLL_INTERVAL = 0.01
 # By default, a client that has never reached a peer gives up after this many tries of each URL.
 FIRST_CONTACT_TRIES = 2
 
+_UNSENT_MESSAGE = "the request was not sent: earlier writes of this client congest the ring"
 _ABSENCE_REASONS = (ErrorReason.ABSENT_DESCRIPTOR, ErrorReason.ABSENT_AFTER_EARLIER_ATTEMPT)
 
 
@@ -121,6 +122,7 @@ class Session:
         self.rng = random.SystemRandom()
         self.has_reached_peer = False
         self.close_count = 0  # A call does not retry after `close`, which would reopen the client.
+        self.settlement_count = 0  # A call that waits for its turn ends at `settle_writes`.
         self.unknown_writes: dict[str, UnknownWrite] = {}  # By idempotency key.
         self._running_writes: dict[int, dict[str, RunningWrite]] = {}  # By process id.
         self.next_cleanup_time = -math.inf
@@ -220,7 +222,7 @@ class RequestAttempts:
         self._min_attempt_timeout = self._attempt_timeout / 10
         self._min_congested_timeout = min(self._attempt_timeout, timeout / 2) / 2
         self._last_upload: tuple[UploadWindow, int, float] | None = None  # Its bytes and start.
-        self._is_cancellation = idempotency_key is not None
+        self._has_turn = False  # `wait_for_turn` has chosen the URL of the next attempt.
         self._url = self._urls[0]  # Of the last attempt.
         self._failure_count = 0
         self._backoff = MIN_BACKOFF
@@ -260,6 +262,21 @@ class RequestAttempts:
         min_timeout = self._min_congested_timeout if is_congested else self._min_attempt_timeout
         return self._session.clock() + delay + min_timeout < self._deadline
 
+    def wait_for_turn(self) -> Procedure[None]:
+        """Wait while this client's writes congest the ring. Call before the key is used.
+
+        A call that has sent nothing is certainly refused at its deadline, so it is the one to wait.
+        """
+        session, start_time = self._session, self._session.clock()
+        settlement_count = session.settlement_count
+        is_open = yield from self._wait_for_window(is_urgent=False)
+        session.check_open(self._close_count)
+        if not is_open or session.settlement_count != settlement_count:
+            raise OverloadedError(_UNSENT_MESSAGE)
+        if session.clock() > start_time + MAX_BACKOFF:
+            self.renew_key()  # An old key would make the peers check the write like a late copy.
+        self._has_turn = not session.unknown_writes  # Their cancellation may take long.
+
     def send_request(
         self,
         method: str,
@@ -274,12 +291,14 @@ class RequestAttempts:
         session = self._session
         failure: TopicringError | None = None
         while True:
-            self._url = session.selector.choose_url(
-                self._urls, session.clock(), self._should_rotate
-            )
-            if self._is_write and not (yield from self._wait_for_window()):
-                unsent = OverloadedError("earlier writes of this client have congested the ring")
-                raise merge_errors(self.unknown_outcome, failure or unsent)
+            if self._has_turn:
+                self._has_turn = False
+            elif not self._is_write:
+                self._url = session.selector.choose_url(self._urls, session.clock(), False)
+            elif not (yield from self._wait_for_window(is_urgent=True)):
+                raise merge_errors(
+                    self.unknown_outcome, failure or OverloadedError(_UNSENT_MESSAGE)
+                )
             data = body() if callable(body) else body
             if self._is_write:
                 reply = yield from self._send_in_window(method, target, data)
@@ -311,13 +330,12 @@ class RequestAttempts:
             window, body_bytes, start_time = self._last_upload
             window.record_refusal(body_bytes, refused_share, start_time, self._session.clock())
 
-    def _wait_for_window(self) -> Procedure[bool]:
-        """Wait for the window of `_url`, which may change. Return False if the call must end."""
+    def _wait_for_window(self, is_urgent: bool) -> Procedure[bool]:
+        """Choose `_url`, and wait for its window. Return False if the call must end."""
         session = self._session
         now = start_time = session.clock()
-        # A call that has sent nothing yet is certainly refused, so it is the one that should wait.
-        is_urgent = self._is_cancellation or self._last_upload is not None
-        while not session.get_upload_window(self._url).is_open(now, is_urgent):
+        self._url = session.selector.choose_url(self._urls, now, self._should_rotate)
+        while not session.get_upload_window(self._url).is_open(now, is_urgent, now > start_time):
             delay = max(WINDOW_POLL_SHARE * (now - start_time), MIN_WINDOW_POLL_INTERVAL)
             delay = min(delay, MAX_BACKOFF) * session.rng.uniform(0.5, 1.5)
             if not self.has_time_for_attempt(delay, is_congested=True):

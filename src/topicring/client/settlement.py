@@ -166,6 +166,7 @@ def _refuse_on_failure() -> Iterator[None]:
 
 
 def settle_writes(session: Session, timeout: float | None) -> Procedure[None]:
+    session.settlement_count += 1
     running_keys = set(session.running_writes.copy())
     if not (running_keys or session.unknown_writes):
         return
