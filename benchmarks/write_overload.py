@@ -69,7 +69,8 @@ class MixedExchange(Exchange):
         path = self.certificate_path = self.directory / "https.pem"
         names = ",".join(f"IP:{address}" for address in ADDRESSES)
         run_shell(
-            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=ring "
+            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 365 "
+            "-subj /CN=ring "
             f"-addext subjectAltName={names} -keyout {path} -out {path} 2>/dev/null"
         )
         self.http_options = ["--http-cert", str(path), "--http-key", str(path)]

@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from tests.support.simulation.script import define_script_test, run_script
+from topicring.coordinator.source_deletion import SourceSelector
 from topicring.coordinator.writes import SupersededError
 from topicring.model.batch import build_batch
 from topicring.model.errors import (
@@ -244,6 +245,45 @@ async def test_coordinator_whose_clock_is_behind_still_writes(controller):
     get_wall_time = writer.node.peer.runtime.get_wall_time
     with mock.patch.object(writer.node.peer.runtime, "get_wall_time", lambda: get_wall_time() - 90):
         assert await writer.delete_key(timeout=2.0) == RowOutcome.ABSENT
+
+
+@pytest.mark.parametrize("timeout", [15.0, 100.0])
+@pytest.mark.parametrize("is_wall_clock_corrected", [False, True])
+@pytest.mark.parametrize("is_by_source", [False, True])
+def test_entry_peer_that_resumes_from_a_snapshot_starts_no_earlier_write(
+    timeout, is_wall_clock_corrected, is_by_source
+):
+    """Stopped clocks leave its memory as a snapshot does, whose later answers are forgotten."""
+
+    async def script(controller):
+        writer = Writer(controller)
+        node = writer.node
+        others = [other for other in controller.exchange.nodes.values() if other is not node]
+        coordinator = node.peer.coordinator
+        writer.key = controller.get_key(controller.get_interval(controller.get_group_ids()[0]))
+        selector = SourceSelector(*controller.client.origins[writer.key])
+        with controller.partition_nodes([node], others):
+            await asyncio.sleep(0.5 if is_by_source else 10)
+            writer.renew_request_id()
+            request_id = add_request_scope(writer.request_id, selector.publisher)
+            deletion = asyncio.ensure_future(
+                node.process.run(coordinator.delete_source(selector, request_id, timeout))
+                if is_by_source
+                else writer.delete_key(timeout)
+            )
+            await asyncio.sleep(0.01)
+            node.host.pause(stop_clock=True, stop_wall_clock=not is_wall_clock_corrected)
+            await asyncio.sleep(15.5)
+        assert not deletion.done()
+        node.host.resume()
+        [result] = await asyncio.gather(deletion, return_exceptions=True)
+        assert is_by_source or isinstance(result, OutcomeUnknownError)
+        await asyncio.sleep(5)
+        assert await controller.client.get_descriptor(writer.key, writer.leader)
+        await controller.update_key(writer.key, node)
+        node.host.synchronize_wall_clock()
+
+    run_script(script, (5, 5))
 
 
 @define_script_test(5, 5)

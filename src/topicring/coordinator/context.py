@@ -1,13 +1,13 @@
 """What all requests of one coordinator share: routing state and the retry policy."""
 
 import asyncio
-from collections.abc import Callable
 
 from topicring.coordinator.admission import Admission
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.landmarks import LandmarkCache
 from topicring.coordinator.leases import ClockSourcePool, ReadClock
 from topicring.coordinator.prediction import RadiusPredictor
+from topicring.coordinator.write_clock import WriteClock
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import Interval
 from topicring.gossip.gossip import Gossip
@@ -64,10 +64,7 @@ class CoordinatorContext:
         self.write_admission = WriteAdmission(endpoint, runtime.get_time)
         self.topology = Topology(endpoint, gossip, runtime.rng)
         self.read_policy = read_policy
-        # The seconds by which the wall clock is ahead of those of this peer's group.
-        self.get_clock_error: Callable[[], float] = lambda: 0.0
-        # The negative offsets of the groups whose last reply came from a slower clock.
-        self.slow_clock_offsets: dict[GroupId, float] = {}
+        self.write_clock = WriteClock(runtime)
         # By group: each relayed write postpones this time, which otherwise follows the clock.
         self.relay_horizons: dict[GroupId, float] = {}
         self.clock_sources = ClockSourcePool(runtime, endpoint, read_clock)

@@ -62,7 +62,7 @@ class Coordinator:
         self._context = CoordinatorContext(
             runtime, endpoint, manifest, gossip, read_policy, read_clock
         )
-        self._context.get_clock_error = get_clock_error
+        self._context.write_clock.get_clock_error = get_clock_error
         self.check_deletions = functools.partial(check_deletions, self._context)
         quotas = QuotaEnforcer(self._context)
         self.charge_rows, self.charge_accounts = quotas.charge_rows, quotas.charge_accounts
@@ -78,6 +78,7 @@ class Coordinator:
         context = self._context
         is_restart = context.endpoint.ring_id is not None  # Only the disk can have set it yet.
         context.tasks.spawn(context.landmarks.maintain_entries(is_restart))
+        context.tasks.spawn(context.write_clock.watch_wall_clock())
 
     async def close(self) -> None:
         await self._context.tasks.close()

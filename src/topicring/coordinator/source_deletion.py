@@ -80,7 +80,8 @@ async def delete_source(
     """Return each listed key's result, and the intervals that failed. An error deletes nothing."""
     if timeout <= 0:
         raise UnavailableError("nothing was deleted: the timeout passed before the request started")
-    deadline = context.runtime.get_time() + timeout
+    arrival_time = context.runtime.get_time()
+    deadline = arrival_time + timeout
 
     def get_timeout() -> float:
         return deadline - context.runtime.get_time()
@@ -98,7 +99,14 @@ async def delete_source(
             guard_keys.append(kept_key)
     attempt_name = f"{GUARD_PREFIX}{context.runtime.rng.getrandbits(64):x}"
     guards = await delete_keys(
-        context, guard_keys, attempt_name, request_id, get_timeout(), is_abandoned, token=token
+        context,
+        guard_keys,
+        attempt_name,
+        request_id,
+        get_timeout(),
+        is_abandoned,
+        token=token,
+        arrival_time=arrival_time,
     )
     for guard in guards:
         if isinstance(guard, OutcomeUnknownError):
@@ -122,7 +130,14 @@ async def delete_source(
     marker_key = compute_marker_key(selector.publisher, selector.source)
     marker_keys = [] if missing else [marker_key]
     marker = delete_keys(
-        context, marker_keys, MARKER_PUBLISHER, request_id, get_timeout(), is_abandoned, token=token
+        context,
+        marker_keys,
+        MARKER_PUBLISHER,
+        request_id,
+        get_timeout(),
+        is_abandoned,
+        token=token,
+        arrival_time=arrival_time,
     )
     deletion = delete_keys(
         context,
@@ -134,6 +149,7 @@ async def delete_source(
         read_positions=positions,
         is_ordered_by_issue_time=selector.is_ordered_by_issue_time,
         token=token,
+        arrival_time=arrival_time,
     )
     markers, results = await asyncio.gather(marker, deletion)
     # A range in which `request_id` has expired reports every source as marked at that time.

@@ -4,7 +4,8 @@ Every attempt carries the same request id, so the groups apply each row at most 
 with a "nothing was written" error only if that holds for every attempt that contained the row.
 
 No attempt starts once the deadline has passed or the client has gone, because the client may have
-sent a later write by then. The leader checks the deadline again.
+sent a later write by then. The leader checks the deadline again. For a peer that resumes from a
+memory snapshot, see write_clock.py.
 
 A request id that is older than the request's timeout belongs to a retry, or to a request that a
 proxy has held. Its rows do not undo a request with a later id. That limit is `full_timeout`, of
@@ -12,6 +13,7 @@ which `timeout` remains after the request has waited in this peer.
 """
 
 import asyncio
+import math
 from bisect import bisect_left
 from collections.abc import Callable, Iterator, Mapping, Sequence
 
@@ -19,10 +21,10 @@ from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorCont
 from topicring.coordinator.leader_locator import LeaderLocator
 from topicring.coordinator.source_markers import find_withdrawn_keys
 from topicring.coordinator.trace import WriteCall, trace_calls
+from topicring.coordinator.write_clock import MAX_KEY_LEAD, MAX_START_TIMEOUT
 from topicring.curve.interval import KEY_BYTES, Interval, increment_key
 from topicring.gossip.range_map import Route
 from topicring.model.batch import DescriptorBatch
-from topicring.model.clocks import MAX_CLOCK_OFFSET
 from topicring.model.errors import (
     ClockSkewError,
     ForbiddenError,
@@ -115,6 +117,10 @@ _CONFLICT_MESSAGE = (
     "token, or was cancelled; nothing was written. Send a new key with each new write"
 )
 _UNSENT_MESSAGE = "timeout_ms left this peer no time to send the rows; raise it, or send fewer rows"
+_CLOCK_JUMP_MESSAGE = (
+    "this peer's clock or the leader's has jumped forward since the request arrived, as when a "
+    "memory snapshot resumes, and its key is not recent; if this repeats, synchronize the clocks"
+)
 _SUPERSEDED_MESSAGE = (
     "a later request may have written this descriptor or deleted its source, so nothing was "
     "written. Send a new Idempotency-Key; if that fails too, check the clock that issues it"
@@ -190,8 +196,12 @@ async def delete_keys(
     is_ordered_by_issue_time: bool = False,
     full_timeout: float | None = None,
     token: str = "",
+    arrival_time: float | None = None,
 ) -> list[RowResult]:
-    """A key of `read_positions` is deleted only if it is unchanged since that position."""
+    """A key of `read_positions` is deleted only if it is unchanged since that position.
+
+    `arrival_time` is that of the request of which this deletion is a later step.
+    """
     ascending = sorted(set(keys))
 
     def encode_rows(rows: range) -> Deletion:
@@ -209,6 +219,8 @@ async def delete_keys(
         full_timeout,
         token,
     )
+    if arrival_time is not None:
+        write.arrival_time = arrival_time
     write.read_positions = read_positions
     write.is_ordered_by_issue_time = is_ordered_by_issue_time
     await write.run([*range(0, len(ascending), MAX_DELETED_KEYS), len(ascending)])
@@ -263,12 +275,14 @@ class _RoutedWrite:
         self.results: dict[bytes, RowResult] = {}
         self.read_positions: Mapping[bytes, LogPosition] | None = None
         self.mean_row_bytes = mean_row_bytes
+        self.issue_time = get_issue_time(request_id)
         self.publisher = request_id[REQUEST_ID_BYTES:]
         self.is_ordered_by_issue_time = False
         self.withdrawn_keys: set[bytes] = set()
         self.full_timeout = full_timeout or timeout
-        self.wall_deadline = _get_wall_time(context) + timeout
+        self.wall_deadline = context.write_clock.read_wall_time() + timeout
         self.deadline = context.runtime.get_time() + timeout
+        self.arrival_time = self.deadline - self.full_timeout
         self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, max(timeout, 0) / 4)
         is_large = len(keys) > 1 and len(keys) * mean_row_bytes >= MIN_BULK_BYTES
         self.is_bulk = is_large or len(keys) >= MIN_BULK_ROWS
@@ -343,7 +357,7 @@ class _SpanWrite:
         self._attempt_timeout = FIRST_ATTEMPT_TIMEOUT
         self._retry_count = 0
         self._dial_deadline: float | None = None
-        self._leader_clock_offset: float | None = None
+        self._has_missed_deadline = False
         self._error_type: type[TopicringError] = UnavailableError
         self._failure = _UNSENT_MESSAGE
         self._calls: list[WriteCall] = []
@@ -448,12 +462,18 @@ class _SpanWrite:
         group_id, leader = record.group_id, record.get_leader()
         if leader and peer.name != leader.name:
             self._count_relayed_write(group_id, leader)
-        if (clock_offset := self._leader_clock_offset) is None:
-            clock_offset = self._context.slow_clock_offsets.get(group_id, 0.0)
+        clock = self._context.write_clock
         # Read first, so that a pause between the two readings cannot extend the deadline.
-        leader_time = _get_wall_time(self._context) + clock_offset
+        leader_time = clock.read_wall_time() + clock.get_offset(group_id)
+        start_limit = latest_start = math.inf
+        if clock.has_jumped_since(self._write.arrival_time, group_id):
+            start_limit = latest_start = self._write.issue_time + MAX_START_TIMEOUT
+            if self._write.issue_time > leader_time + MAX_KEY_LEAD:
+                if self._has_missed_deadline:  # A key from the future proves nothing.
+                    return self._end_after_clock_jump()
+                start_limit = 0.0  # `leader_time` may be outdated, and the refusal corrects it.
         timeout = self._get_remaining_time()
-        start_timeout = LEADER_TIMEOUT_FRACTION * timeout
+        start_timeout = min(LEADER_TIMEOUT_FRACTION * timeout, MAX_START_TIMEOUT)
         if not self._write.is_bulk:
             timeout = min(timeout, self._attempt_timeout)
             start_timeout = min(start_timeout, SMALL_START_TIMEOUT)
@@ -463,7 +483,7 @@ class _SpanWrite:
             LEADER_TIMEOUT_FRACTION * timeout,
             may_relay=True,
             batching_period=self._write.batching_period,
-            start_deadline=leader_time + start_timeout,
+            start_deadline=min(leader_time + start_timeout, start_limit),
             condition=self._write.build_condition(message, self._rows, self._get_remaining_time()),
             token=self._write.token,
             entry_peer=self._context.endpoint.local.name,
@@ -477,7 +497,8 @@ class _SpanWrite:
             )
             reply = await (self._wait_while_leading(peer, call) if peer == leader else call)
             if isinstance(reply, WriteReply):
-                self._record_leader_time(group_id, reply.wall_time)
+                round_trip = get_time() - traced.send_time
+                clock.record_leader_time(group_id, reply.wall_time, round_trip, False)
                 self._set_results(
                     _decode_outcomes(reply.outcomes, len(self._rows), self._may_be_written)
                 )
@@ -494,9 +515,12 @@ class _SpanWrite:
             traced.duration = get_time() - traced.send_time
         traced.failure = "deadline" if isinstance(reply, DeadlinePassed) else "redirect"
         if isinstance(reply, DeadlinePassed):
-            if self._leader_clock_offset is None:
+            clock.record_leader_time(group_id, reply.wall_time, get_time() - traced.send_time, True)
+            if reply.wall_time > latest_start:
+                return self._end_after_clock_jump()
+            if not self._has_missed_deadline:
                 self._retry_count = 0  # It may have waited for an election, which has now ended.
-            self._leader_clock_offset = reply.wall_time - _get_wall_time(self._context)
+            self._has_missed_deadline = True
             self._locator.record_redirect(peer, peer)
             if self._error_type is OverloadedError:
                 return False  # That refusal has used up the time, and remains the cause.
@@ -517,11 +541,11 @@ class _SpanWrite:
         elif not (context.endpoint.is_connected(leader) or context.endpoint.is_suspected(leader)):
             context.endpoint.start_dial(leader)
 
-    def _record_leader_time(self, group_id: GroupId, wall_time: float) -> None:
-        if (offset := wall_time - _get_wall_time(self._context)) < -2 * MAX_CLOCK_OFFSET:
-            self._context.slow_clock_offsets[group_id] = offset
-        else:
-            self._context.slow_clock_offsets.pop(group_id, None)
+    def _end_after_clock_jump(self) -> bool:
+        """The outcome is unknown: attempts that this process no longer remembers may have won."""
+        self._may_be_written, self._failure = True, _CLOCK_JUMP_MESSAGE
+        self._fail_rows()
+        return True
 
     async def _wait_while_leading(
         self, peer: PeerInfo, call: asyncio.Future[WriteResult]
@@ -610,11 +634,6 @@ class _SpanWrite:
 
     def _get_remaining_time(self) -> float:
         return max(0.0, self._write.deadline - self._context.runtime.get_time())
-
-
-def _get_wall_time(context: CoordinatorContext) -> float:
-    """A fast clock would extend the leader's deadline by its error."""
-    return context.runtime.get_wall_time() - max(context.get_clock_error(), 0.0)
 
 
 def _compute_bulk_batching_period(context: CoordinatorContext, row_count: int) -> float:

@@ -171,8 +171,8 @@ def _get_hold_limits(replica: Replica, write: Write, is_bulk: bool) -> tuple[flo
 
 
 def _get_wall_time(context: ReplicaContext, replica: Replica) -> float:
-    """A slow clock would extend the deadline by its error."""
-    own_time = context.runtime.get_wall_time() - min(replica.log.clock_error or 0.0, 0.0)
+    """A slow clock would extend the deadline, and a fast one would pass for a lapse of time."""
+    own_time = context.runtime.get_wall_time() - max(replica.log.clock_error or 0.0, 0.0)
     return max(own_time, replica.log.get_voter_time())
 
 

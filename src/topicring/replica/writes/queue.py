@@ -34,9 +34,10 @@ LATENCY_MARGIN = 1.5
 # Paced writes are released in bursts of a full batch, or of this long, and so share an append.
 MAX_BURST_DURATION = 1.0
 # A member that is behind gets the same share of a full link as any other, and would stay behind.
-# So a congested lane pauses for it: until the window has drained, and a little longer.
+# So a congested lane pauses until it has caught up: at most a little longer than the window drains.
 CATCH_UP_PAUSE = QUEUE_DURATION + 0.5
 CATCH_UP_PERIOD = 5.0
+CATCH_UP_POLL_INTERVAL = 0.05
 
 
 @dataclass(slots=True, eq=False)
@@ -63,6 +64,7 @@ class _Lane:
         self.in_flight_cost = 0
         self.paced_until = -math.inf  # The released writes have used the lane's rate until then.
         self.resume_time = -math.inf
+        self.catch_up_end = -math.inf  # Of its last pause for a member.
         self.queued_costs: Counter[bytes] = Counter()
         self.meter = CongestionMeter()
         self._heap: list[tuple[int, int, Ticket]] = []
@@ -130,7 +132,7 @@ class WriteQueue:
         if (
             not lane.queued_costs
             and self._has_capacity(lane, ticket.cost)
-            and lane.resume_time <= now
+            and max(lane.resume_time, lane.catch_up_end) <= now
         ):
             lane.meter.end_backlog()
             self._release_ticket(ticket, lane, now)
@@ -167,9 +169,10 @@ class WriteQueue:
         self._release_tickets(now)
 
     def _pause_for_catch_up(self, lane: _Lane, now: float) -> None:
-        is_due = lane.resume_time + CATCH_UP_PERIOD < now and lane.meter.get_rate(now) < math.inf
+        resume_time = max(lane.resume_time, lane.catch_up_end)
+        is_due = resume_time + CATCH_UP_PERIOD < now and lane.meter.get_rate(now) < math.inf
         if is_due and self._has_lagging_member():
-            lane.resume_time = now + CATCH_UP_PAUSE
+            lane.catch_up_end = now + CATCH_UP_PAUSE
 
     def _has_capacity(self, lane: _Lane, cost: float) -> bool:
         lane_cost, max_bytes = lane.in_flight_cost, self._window.max_bytes
@@ -187,6 +190,11 @@ class WriteQueue:
         for lane in self._lanes:
             if not lane.queued_costs:
                 continue
+            if lane.catch_up_end > now:
+                if self._has_lagging_member():
+                    self._arm_pacing_timer(CATCH_UP_POLL_INTERVAL)
+                    continue
+                lane.catch_up_end = now
             step_cost = RELEASED_WINDOW_SHARE * self._window.max_bytes
             if not self._has_capacity(lane, min(lane.queued_costs.total(), step_cost)):
                 continue

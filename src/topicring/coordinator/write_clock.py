@@ -1,0 +1,85 @@
+"""The clocks in which a write's deadline is stated, and their jumps.
+
+A peer that resumes from a memory snapshot still holds the requests of that moment, which it may
+have answered since. Its monotonic clock shows no gap. Only its wall clock, once corrected, or a
+leader's does: it seems to jump forward. That cannot be told from a wrong clock. So a request that
+arrived before a jump goes on only while the leader's clock finds its idempotency key recent.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from topicring.model.clocks import MAX_CLOCK_OFFSET
+from topicring.model.ring import GroupId
+from topicring.runtime.environment import Runtime
+
+# An attempt starts within this time of being sent. With an unnoticed step of each of the two
+# clocks, that is less than the age of 15 s from which a snapshot must do no harm.
+MAX_START_TIMEOUT = 12.0
+MAX_UNNOTICED_STEP = 1.0
+MAX_KEY_LEAD = 5.0  # A key from a clock that is further ahead says nothing about its request's age.
+MAX_DRIFT = 0.05  # Between the wall clock and the monotonic clock.
+# A request that was still in its socket seems to arrive just after the jump.
+ARRIVAL_MARGIN = 0.1
+SAMPLE_INTERVAL = 5.0  # So that a step on an idle peer does not affect its next write.
+MAX_GROUP_COUNT = 4096
+
+
+@dataclass(slots=True)
+class _GroupClock:
+    offset: float = 0.0  # From `read_wall_time` to the leader's clock.
+    lowest_offset: float = 0.0  # Since the last jump.
+    jump_time: float = -math.inf
+
+
+_AGREEING_CLOCK = _GroupClock()
+
+
+class WriteClock:
+    def __init__(self, runtime: Runtime) -> None:
+        # The seconds by which the wall clock is ahead of those of this peer's group.
+        self.get_clock_error: Callable[[], float] = lambda: 0.0
+        self._runtime = runtime
+        self._sample = runtime.get_wall_time(), runtime.get_time()
+        self._jump_time = -math.inf
+        self._groups: dict[GroupId, _GroupClock] = {}  # Those that have disagreed, oldest first.
+
+    async def watch_wall_clock(self) -> None:
+        while True:
+            await asyncio.sleep(SAMPLE_INTERVAL)
+            self.read_wall_time()
+
+    def read_wall_time(self) -> float:
+        """Return the wall time without a known lead, and record whether it has jumped."""
+        wall_time = self._runtime.get_wall_time() - max(self.get_clock_error(), 0.0)
+        (previous_wall_time, previous_time), now = self._sample, self._runtime.get_time()
+        max_step = (1 + MAX_DRIFT) * (now - previous_time) + MAX_UNNOTICED_STEP
+        if wall_time - previous_wall_time > max_step:
+            self._jump_time = now
+        self._sample = wall_time, now
+        return wall_time
+
+    def get_offset(self, group_id: GroupId) -> float:
+        return self._groups.get(group_id, _AGREEING_CLOCK).offset
+
+    def has_jumped_since(self, arrival_time: float, group_id: GroupId) -> bool:
+        """Call after `read_wall_time`. `arrival_time` is by the monotonic clock."""
+        jump_time = max(self._jump_time, self._groups.get(group_id, _AGREEING_CLOCK).jump_time)
+        return arrival_time <= jump_time + ARRIVAL_MARGIN
+
+    def record_leader_time(
+        self, group_id: GroupId, leader_time: float, round_trip: float, has_missed_deadline: bool
+    ) -> None:
+        """The leader has read `leader_time` during a call that has just taken `round_trip`."""
+        min_offset, offset = leader_time - self.read_wall_time(), self.get_offset(group_id)
+        is_too_high = offset > min_offset + round_trip + 2 * MAX_CLOCK_OFFSET
+        if not (is_too_high or (has_missed_deadline and offset < min_offset)):
+            return
+        clock = self._groups.setdefault(group_id, _GroupClock())
+        if len(self._groups) > MAX_GROUP_COUNT:
+            del self._groups[next(iter(self._groups))]
+        clock.offset, clock.lowest_offset = min_offset, min(clock.lowest_offset, min_offset)
+        if min_offset > clock.lowest_offset + MAX_UNNOTICED_STEP:
+            clock.lowest_offset, clock.jump_time = min_offset, self._runtime.get_time()
