@@ -376,7 +376,10 @@ class RequestAttempts:
         # Every URL leads a write to the same leader, so another one would refuse it too.
         must_wait = self._is_write and self._retry_after > 0
         if must_wait or self._failure_count % min(len(self._urls), URLS_PER_ROUND) == 0:
-            delay = self._retry_after + self._backoff * session.rng.uniform(0.5, 1.0)
+            backoff = self._backoff * session.rng.uniform(0.5, 1.0)
+            if must_wait and not self.has_time_for_attempt(self._retry_after + backoff, True):
+                backoff = 0.0  # For a last attempt.
+            delay = self._retry_after + backoff
             self._backoff, self._retry_after = min(2 * self._backoff, MAX_BACKOFF), 0.0
         if not self.has_time_for_attempt(delay, must_wait):
             return False

@@ -78,7 +78,6 @@ class Coordinator:
         context = self._context
         is_restart = context.endpoint.ring_id is not None  # Only the disk can have set it yet.
         context.tasks.spawn(context.landmarks.maintain_entries(is_restart))
-        context.tasks.spawn(context.write_clock.watch_wall_clock())
 
     async def close(self) -> None:
         await self._context.tasks.close()

@@ -123,6 +123,7 @@ class QuotaEnforcer:
             for refund in refunds:
                 refund(row_count)
 
+        self._context.write_clock.read_wall_time()  # A jump of the clock meanwhile must show.
         deadline = get_time() + timeout
         for charge in charges:
             try:

@@ -80,6 +80,7 @@ async def delete_source(
     """Return each listed key's result, and the intervals that failed. An error deletes nothing."""
     if timeout <= 0:
         raise UnavailableError("nothing was deleted: the timeout passed before the request started")
+    context.write_clock.read_wall_time()  # A jump of the clock during the listing must show.
     arrival_time = context.runtime.get_time()
     deadline = arrival_time + timeout
 

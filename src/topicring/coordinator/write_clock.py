@@ -6,7 +6,6 @@ leader's does: it seems to jump forward. That cannot be told from a wrong clock.
 arrived before a jump goes on only while the leader's clock finds its idempotency key recent.
 """
 
-import asyncio
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -20,10 +19,8 @@ from topicring.runtime.environment import Runtime
 MAX_START_TIMEOUT = 12.0
 MAX_UNNOTICED_STEP = 1.0
 MAX_KEY_LEAD = 5.0  # A key from a clock that is further ahead says nothing about its request's age.
-MAX_DRIFT = 0.05  # Between the wall clock and the monotonic clock.
 # A request that was still in its socket seems to arrive just after the jump.
 ARRIVAL_MARGIN = 0.1
-SAMPLE_INTERVAL = 5.0  # So that a step on an idle peer does not affect its next write.
 MAX_GROUP_COUNT = 4096
 
 
@@ -42,23 +39,19 @@ class WriteClock:
         # The seconds by which the wall clock is ahead of those of this peer's group.
         self.get_clock_error: Callable[[], float] = lambda: 0.0
         self._runtime = runtime
-        self._sample = runtime.get_wall_time(), runtime.get_time()
+        self._read_time = runtime.get_time()
+        self._wall_offset = runtime.get_wall_time() - self._read_time
         self._jump_time = -math.inf
         self._groups: dict[GroupId, _GroupClock] = {}  # Those that have disagreed, oldest first.
-
-    async def watch_wall_clock(self) -> None:
-        while True:
-            await asyncio.sleep(SAMPLE_INTERVAL)
-            self.read_wall_time()
 
     def read_wall_time(self) -> float:
         """Return the wall time without a known lead, and record whether it has jumped."""
         wall_time = self._runtime.get_wall_time() - max(self.get_clock_error(), 0.0)
-        (previous_wall_time, previous_time), now = self._sample, self._runtime.get_time()
-        max_step = (1 + MAX_DRIFT) * (now - previous_time) + MAX_UNNOTICED_STEP
-        if wall_time - previous_wall_time > max_step:
-            self._jump_time = now
-        self._sample = wall_time, now
+        now = self._runtime.get_time()
+        if wall_time - now > self._wall_offset + MAX_UNNOTICED_STEP:
+            # A request reads the clock before it waits. So none spans a long gap between readings.
+            self._jump_time = min(now, self._read_time + MAX_UNNOTICED_STEP)
+        self._read_time, self._wall_offset = now, wall_time - now
         return wall_time
 
     def get_offset(self, group_id: GroupId) -> float:
