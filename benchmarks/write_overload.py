@@ -34,6 +34,7 @@ CLIENT_COUNT = 3
 MEGABITS_PER_SECOND = 10
 OVERLOAD_FACTOR = 3
 WARMUP_DURATION = 10
+INITIAL_ROW_COUNT = 30_000
 OUTCOMES = "saved", "refused", "unknown"
 ADDRESSES = [f"10.0.0.{host}" for host in range(1, PEER_COUNT + 1)]
 
@@ -90,8 +91,8 @@ class Publisher:
         self.client = client
         self.row_counts = collections.Counter()
         self._kind, self._rng = kind, random.Random()
-        letters = "abcdefghijklmnopqrstuvwxyz"
-        words = ["".join(self._rng.choices(letters, k=2 + index % 9)) for index in range(3000)]
+        letters, rng = "abcdefghijklmnopqrstuvwxyz", random.Random(0)
+        words = ["".join(rng.choices(letters, k=2 + index % 9)) for index in range(3000)]
         self._text = " ".join(self._rng.choices(words, k=200_000))  # It compresses like prose.
 
     async def send_call(self):
@@ -174,6 +175,11 @@ def measure_load(exchange, kind, duration, call_rate=None):
 
 def measure_overload(exchange, kind, duration):
     exchange.bootstrap_ring(PEER_COUNT)
+    # A range trains a dictionary on its first rows, which changes the bytes of each later one.
+    loading = Kind(5000, kind.metadata_bytes, 1)
+    while get_status(exchange, 1).descriptor_count < INITIAL_ROW_COUNT:
+        run_publisher(exchange._token, exchange.certificate_path, loading, 0.1, None)
+    time.sleep(WARMUP_DURATION)
     for host in exchange.processes:
         qdisc = f"root tbf rate {MEGABITS_PER_SECOND}mbit burst 64kb latency 50ms"
         run_shell(f"tc qdisc add dev v{host} {qdisc} && tc -n h{host} qdisc add dev eth0 {qdisc}")

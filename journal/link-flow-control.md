@@ -1,0 +1,37 @@
+# Flow control on links
+
+## Problem
+
+Bugs [10.82](bugs/bug-10.82-rows-delay-raft-frames.md) to [10.84](bugs/bug-10.84-clients-fill-downlinks.md): at 10 Mbit/s, plain use took a range down. Load was measured only as the lag of the event loop, and limits counted rows.
+
+## Design
+
+Bytes wait where they can still be reordered, dropped or refused, as early on their path as possible.
+
+| Where | Holds | Beyond that |
+|---|---|---|
+| The socket | 50 ms | The link's queue |
+| The link's queue | 32 KiB of writes, or one of each lane | Raft's frames pass it, and expired frames leave it. |
+| The entry peer's or relay's `WriteQueue` | 40% of a write's time | `overloaded`, with nothing sent |
+| The leader's `WriteQueue` | Up to 12 s | `overloaded`, which the sender repeats for a while |
+| The client's window | What does not get refused, or take 6 s | The call waits, and is refused unsent at its deadline. |
+
+The entry peer reuses the leader's queue class, with "left the link's queue" for "committed". It takes no ticket while no link has a backlog.
+
+## Options
+
+- **A connection of its own for Raft** isolates the kernel's buffer too, and needs no fragments. It was not built: an election would wait for dials, a diverted frame loses its order, and queries would still wait behind rows.
+- **`TCP_NOTSENT_LOWAT` with `pause_writing`.** The kernel checks that limit only when it starts a segment of up to 64 KiB, and a low fixed limit would slow fast links. We read `SIOCOUTQNSD` once in each limit's worth of bytes, and poll during a backlog.
+- **A deadline in each request's header,** to drop late replies, would cost every call. `EXPIRE` costs only the calls that time out.
+- **A request's header in its first fragment.** Over 256 small requests can pass a large one, whose id the receiver would then take for a replay. In the last fragment, it also makes an abandoned request certainly unsent.
+
+## Wrong guesses
+
+- **Strict priority.** Small appends can fill a leader's link for ever, and starved the replies to the writes that they had committed: 76% of the capacity, and 29 unknown rows, in the simulator. With a credit of one queued byte for each byte that passes, 88% and none.
+- **Remembering a leader's refusal for 1 s.** Its queue of single writes holds about that much, and ran empty: 67%. In proportion to the refused bytes, 90%. For messages of 256 KiB, 1 s was too short.
+- **A retry budget in the client.** First attempts alone filled a downlink, timeouts then made outcomes unknown, and their retries were exempt: 65% unknown.
+- **A window that always lets one request through.** 3 clients with one batch of 1 MB each kept the leader's downlink full, its uplink fell to 27%, and it handed over. Batches now shrink while they wait, and refused bytes stay in the window for up to 4 s.
+- **Waiting under the call's key.** After 15 s the peers check such a write like a late copy, and merge it with no other. A call now waits first.
+- **A fixed pause for a member that is behind.** Uploads make every follower slightly late, so the leader's uplink was 85% busy. The pause now ends when the member has caught up: 95%.
+- **"A quarter of the uplink is wasted."** The benchmark's range trained its dictionary between the two phases, and an entry of 50 rows grew from 33 to 40 KB. It now loads 30,000 rows first.
+
