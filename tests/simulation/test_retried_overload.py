@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_congestion import (
+from tests.support.simulation.congestion import (
     OVERLOAD_FACTOR,
     WARMUP_DURATION,
     OpenLoopWriter,
