@@ -51,6 +51,7 @@ class MemberReport(msgspec.Struct, array_like=True):
     is_diverged: bool = False  # It is quarantined as `CopyOrigin.DIVERGED`.
     disk_trust: DiskTrust = DiskTrust.CONTINUED  # As in `Vote`.
     discarded_position: tuple[int, int] = (0, 0)  # As in `HardState`.
+    dropped_position: tuple[int, int] = (0, 0)  # As in `EntryLog`.
 
 
 class SurveyRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

@@ -121,12 +121,19 @@ def list_restored_copies(choices: Sequence[Choice]) -> list[tuple[Interval, Surv
 
 
 def has_all_entries(group: SurveyedGroup, replies: Iterable[SurveyReply]) -> bool:
-    """Return whether a majority of `group` is fenced, and its surveyed leader has the best log."""
+    """Return whether a majority of `group` is fenced, and its surveyed leader has the best log.
+
+    A follower may also have the entries that the leader dropped, uncommitted, when it was fenced.
+    A later leader could have committed those only with an entry of its own term on a majority.
+    """
     members = [r.member for r in replies if r.member and r.member.identity.group_id == group.id]
     leader = next((member for member in members if member.identity == group.best.identity), None)
     fenced_ids = {member.identity.member_id for member in members if member.is_fenced}
     return (
         leader is not None
         and rules.has_quorum(leader.configuration, fenced_ids)
-        and all(member.last_position <= leader.last_position for member in members)
+        and all(
+            member.last_position <= max(leader.last_position, leader.dropped_position)
+            for member in members
+        )
     )

@@ -206,6 +206,7 @@ class RecoveryService:
             is_suspended=log.is_suspended,
             disk_trust=log.get_disk_trust(),
             discarded_position=log.discarded_position,
+            dropped_position=log.dropped_position,
             published_index=log.get_published_index(),
             has_rival_fork=self._membership.has_rival_fork,
         )

@@ -52,6 +52,8 @@ class EntryLog:
         self._reported_index = base.index
         # Set by a leader: no follower has reported a later entry. See `rules.needs_witness`.
         self.witnessed_index: int | None = None
+        # The end of the last unwitnessed entries that it dropped. It had committed none of them.
+        self.dropped_position = 0, 0
         self._entries: list[Entry] = []
         self._offsets = [0]  # Cumulative bytes up to base_index, base_index + 1, ...
         self._configurations = [base.configuration]
@@ -188,6 +190,7 @@ class EntryLog:
         """Call when a leadership ends. The effect is that of a crash before their sync."""
         index, self.witnessed_index = self.writable_index, None
         if index < self.last_index:
+            self.dropped_position = self.last_position
             self._truncate(index)
 
     def take_new_entries(self) -> list[Entry]:

@@ -124,6 +124,10 @@ class ReplicatedLog(Driver):
         return self._log.last_position
 
     @property
+    def dropped_position(self) -> tuple[int, int]:
+        return self._log.dropped_position
+
+    @property
     def latest_configuration(self) -> Configuration:
         """The last appended configuration, which may be uncommitted."""
         return self._log.configuration
