@@ -8,5 +8,5 @@
 - **Rejected.** Only preferring the intact copy: the longer log may be the damaged one. Refusing a damaged copy: the range would stay down for one block.
   Verifying only at the takeover: the administrator would grant a loss that the plan does not show.
 - **Cost.** Each inspection of a running member reads its files once, as that of a quarantined copy always did. A peer of 0.6.0 reports no damage, and supplies no rows.
-- **Not fixed.** A quarantined copy with any damaged segment still counts as unreadable.
+- **Quarantined copies** count likewise since bug 10.143.
 - **Tests.** `tests/simulation/test_recovery_damaged_rows.py`.

@@ -15,6 +15,7 @@ from tests.support.simulation.damage_steps import (
 from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.faults.directories import FILE_DAMAGES
 from tests.support.simulation.script import run_script
+from tests.support.tables import build_indexes
 from topicring.curve.interval import KEY_SPACE
 from topicring.raft.driver.download import SnapshotDownloader
 
@@ -170,3 +171,46 @@ def test_damaged_hot_part_is_quarantined_at_a_start():
         assert node.drive.image.quarantined
 
     run_script(damage_stopped_member, [5], **OPTIONS | {"request_rate": 0.0})
+
+
+@pytest.mark.parametrize("is_lasting", [False, True])
+def test_read_error_at_a_start_quarantines_the_copy_only_if_it_lasts(is_lasting):
+    async def fail_first_read(controller):
+        node = controller.get_voters(controller.get_group_ids()[0])[1]
+        [path, *_] = await list_segment_paths(node)
+        node.kill()
+        file = node.drive.file_system.find_node(path)
+        file.is_unreadable = True
+        node.start()
+        await asyncio.sleep(5)
+        assert "disk_failed" in node.peer.get_status().faults
+        file.is_unreadable = is_lasting
+        await wait_for_repair(controller, [node])
+        assert bool(node.drive.image.quarantined) == is_lasting
+
+    run_script(fail_first_read, [3], **OPTIONS | {"request_rate": 0.0})
+
+
+@pytest.mark.parametrize("damage", ["missing", "flipped bit"])
+def test_field_index_is_needed_for_neither_a_start_nor_a_copy(damage):
+    async def damage_index(controller):
+        nodes = controller.get_voters(controller.get_group_ids()[0])
+        for node in nodes:
+            build_indexes(node.replica.state.table, node.peer._context.disk.files)
+            await list_segment_paths(node)
+        node, joiner = nodes[1], controller.exchange.add_node()
+        await controller.exchange.wait_until(lambda: joiner.is_ready)
+        assert not any(file.is_optional for file in joiner.replica.machine.list_files())
+        name = next(f.ref.name for f in node.replica.machine.list_files() if f.is_optional)
+        [path] = (path for path, _ in node.drive.list_files() if path.endswith(name))
+        node.kill()
+        if damage == "missing":
+            node.drive.file_system.put_node(path, None)
+        else:
+            node.drive.file_system.flip_bit(path, 0)
+        node.start()
+        await wait_for_repair(controller, [node])
+        await list_segment_paths(node)
+        assert not node.drive.image.quarantined
+
+    run_script(damage_index, [3], **OPTIONS | {"request_rate": 0.0})

@@ -91,6 +91,24 @@ def test_damaged_rows_are_taken_from_another_copy(harness, is_second_behind):
         await check_recovered_range(harness, keys)
 
 
+def test_quarantined_copies_with_damaged_payloads_restore_every_row(harness):
+    @harness.run_test
+    async def run_steps():
+        first, second, keys = await lose_majority(harness)
+        for node, fraction in ((first, 0.3), (second, 0.7)):
+            damage_row(node, fraction)
+            node.kill()
+            [name] = (name for name in node.drive.file_system.root.entries if "replica" in name)
+            node.drive.file_system.rename(f"/{name}", "/quarantine-1")
+            node.start()
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        report = await preview_recovery(first)
+        [count] = report.damaged_counts.values()
+        assert count > 0
+        await execute_plan(first, report)
+        await check_recovered_range(harness, keys)
+
+
 def test_rows_without_a_readable_copy_need_the_grant_and_are_deleted(harness, capsys):
     @harness.run_test
     async def run_steps():

@@ -91,6 +91,20 @@ def test_a_mistaken_recovery_is_undone(harness):
             await restore_group(operator, group)
 
 
+def test_a_peer_leaves_only_once_the_ring_has_its_lost_writes(harness):
+    @harness.run_test
+    async def run_steps():
+        (operator, holder, *_), group, _ = await revert_to_stale_copy(harness)
+        holder.kill()
+        holder.start()  # Its first periodic check is still to come.
+        await harness.wait_until(lambda: holder.is_ready)
+        with pytest.raises(UnavailableError, match=f"quarantine-1 .* --restore {group}"):
+            await holder.process.run(holder.peer.leave())
+        await restore_group(operator, group)
+        await collect_notices(harness)
+        await holder.process.run(holder.peer.leave())
+
+
 def test_every_copy_of_the_replaced_group_is_quarantined_and_can_be_restored(harness):
     @harness.run_test
     async def run_steps():

@@ -51,6 +51,10 @@ class FileBlocks:
         self._block_bytes = block_bytes
         self._checksums = checksums.data  # Its items are Python integers.
 
+    def bind_file(self, file: StoredFile) -> "FileBlocks":
+        """Return the same region of `file`, which has the same digest."""
+        return FileBlocks(file, self._offset, self._block_bytes, np.asarray(self._checksums))
+
     def read_span(self, start: int, stop: int, may_block: bool) -> memoryview:
         block_bytes = self._block_bytes
         first_block, skipped_bytes = divmod(start, block_bytes)

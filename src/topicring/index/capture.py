@@ -5,7 +5,7 @@ The files of the stored field indexes follow all others.
 """
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -20,7 +20,7 @@ from topicring.index.columns import DELETED, OUTSIDE_BOUNDS, Rows
 from topicring.index.field_index import INDEX_VERSION, FieldIndex, get_stored_index
 from topicring.index.row_selection import RowSelection
 from topicring.index.segment import Segment
-from topicring.index.segment_file import open_segment, persist_segment
+from topicring.index.segment_file import open_segment, persist_segment, share_segment
 from topicring.index.spans import Bytes
 from topicring.model.descriptor import read_publisher
 from topicring.storage.errors import CorruptDataError
@@ -30,6 +30,8 @@ EXPORT_BATCH_BYTES = 1 << 20
 _EXPORT_ROWS = 4096
 _MAX_MARK_BYTES = 1 << 24
 _IndexRef = tuple[str, FileRef, int, int]  # Its version, and the arguments of `FieldIndex`.
+# Open segments by their files. A table that has the same file shares the immutable hot part.
+SharedSegments = Mapping[FileRef, Segment]
 
 
 class _Marks(msgspec.Struct, array_like=True, gc=False):
@@ -96,7 +98,13 @@ class TableCapture:
         return counts
 
 
-def open_segments(content: Content, dimensions: int, rotation: Rotation | None) -> list[Segment]:
+def map_segment_files(segments: Iterable[Segment]) -> SharedSegments:
+    return {file.ref: segment for segment in segments if (file := segment.cold.file)}
+
+
+def open_segments(
+    content: Content, dimensions: int, rotation: Rotation | None, shared: SharedSegments
+) -> list[Segment]:
     """Return the segments that `TableCapture.persist` stored. This blocks."""
     chunks, segments = list(content.chunks), []
     if not len(chunks) <= len(content.files) <= 2 * len(chunks):
@@ -104,10 +112,14 @@ def open_segments(content: Content, dimensions: int, rotation: Rotation | None) 
     index_files = {file.ref: file for file in content.files[len(chunks) :]}
     for chunk, file in zip(chunks, content.files, strict=False):
         states, index = _decode_marks(chunk, file.ref)
-        segments.append(segment := open_segment(file, dimensions, rotation, states))
+        if file.ref in shared:
+            segment = share_segment(shared[file.ref], file, states)
+        else:
+            segment = open_segment(file, dimensions, rotation, states)
+        segments.append(segment)
         if index and index[0] == INDEX_VERSION and index[1] in index_files:
-            segment.field_index = FieldIndex(index_files[index[1]], *index[2:], is_stored=True)
-            segment.field_index.is_persisted = True
+            field_index = FieldIndex(index_files[index[1]], *index[2:], is_stored=True)
+            segment.field_index, field_index.is_persisted = field_index, True
     return segments
 
 

@@ -5,6 +5,7 @@ derived data, and takes no memory until a filter reads the header.
 """
 
 import itertools
+import sys
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
@@ -28,6 +29,7 @@ from topicring.index.segment import Segment, allocate_array
 from topicring.index.spans import Bytes, compute_offsets
 from topicring.index.values import join_strings
 from topicring.model.words import fold_text
+from topicring.storage.errors import DiskFullError
 from topicring.storage.files import FileStore, MemoryFileStore, StoredFile
 
 # A stored index of another version is dropped. The rules for words and times are part of it.
@@ -44,7 +46,6 @@ _CHUNK_BYTES = 256 << 10  # Of payloads.
 _MIN_RUN_POSTINGS = 1 << 20
 _PAYLOAD_BYTES_PER_RUN_POSTING = 64
 _WRITTEN_BLOCKS = 64
-_ESTIMATED_PAYLOAD_BYTES_PER_BYTE = 5
 
 
 class _Header(msgspec.Struct, array_like=True, gc=False):
@@ -65,13 +66,33 @@ class Directory(NamedTuple):
     blocks: FileBlocks
 
 
+class IndexBudgetError(DiskFullError):
+    """An index would take space that the range's rows or its reserve need."""
+
+
+class IndexBudget:
+    """The disk space that is left for the indexes of a table."""
+
+    def __init__(self) -> None:
+        self.byte_count = sys.maxsize
+
+    def allows_build(self, segment: Segment) -> bool:
+        return segment.encoded_bytes < MIN_LARGE_BYTES or segment.min_index_bytes <= self.byte_count
+
+    def check_size(self, segment: Segment, byte_count: int) -> None:
+        """Raise unless an index of `byte_count` fits. No build starts again until it would."""
+        if byte_count > self.byte_count:
+            segment.min_index_bytes = byte_count
+            raise IndexBudgetError(f"a field index needs over {self.byte_count:,} spare bytes")
+
+
 class FieldIndex:
     """It covers deleted rows too, so it never changes. Any thread may use it."""
 
     def __init__(
         self, file: StoredFile, header_offset: int, header_checksum: int, is_stored: bool
     ) -> None:
-        self.file = file
+        self.file, file.is_optional = file, True
         self.header_offset = header_offset
         self.header_checksum = header_checksum
         self.is_stored = is_stored  # Otherwise `file` is in memory, and no checkpoint names it.
@@ -103,14 +124,6 @@ def get_stored_index(segment: Segment) -> FieldIndex | None:
     return index if index and index.is_stored else None
 
 
-def estimate_stored_bytes(segment: Segment) -> int:
-    """Return the size of the index's file, also if that has yet to be built."""
-    if index := get_stored_index(segment):
-        return index.file.ref.byte_count
-    is_large = segment.encoded_bytes >= MIN_LARGE_BYTES
-    return is_large * segment.payload_bytes // _ESTIMATED_PAYLOAD_BYTES_PER_BYTE
-
-
 def lacks_index(segment: Segment, must_be_large: bool = False) -> bool:
     if segment.field_index is not None or len(segment.states) < MIN_INDEXED_ROWS:
         return False
@@ -118,7 +131,10 @@ def lacks_index(segment: Segment, must_be_large: bool = False) -> bool:
 
 
 def ensure_index(
-    segment: Segment, store: FileStore | None, check_cancelled: Callable[[], None] = lambda: None
+    segment: Segment,
+    store: FileStore | None,
+    check_cancelled: Callable[[], None] = lambda: None,
+    budget: IndexBudget | None = None,
 ) -> None:
     """Build the index, unless another thread does. This blocks, and reads every payload.
 
@@ -126,14 +142,18 @@ def ensure_index(
     """
     with segment.index_lock:
         if segment.field_index is None:
-            is_large = segment.encoded_bytes >= MIN_LARGE_BYTES
-            segment.field_index = _build_index(
-                segment, store if is_large else None, check_cancelled
-            )
+            store = store if segment.encoded_bytes >= MIN_LARGE_BYTES else None
+            budget = budget if budget and store else IndexBudget()
+            budget.check_size(segment, segment.min_index_bytes)
+            segment.field_index = index = _build_index(segment, store, check_cancelled, budget)
+            budget.byte_count -= index.file.ref.byte_count
 
 
 def _build_index(
-    segment: Segment, store: FileStore | None, check_cancelled: Callable[[], None]
+    segment: Segment,
+    store: FileStore | None,
+    check_cancelled: Callable[[], None],
+    budget: IndexBudget,
 ) -> FieldIndex:
     if len(segment.states) >= 1 << ROW_BITS:
         raise ValueError(f"a segment must have under 2^{ROW_BITS} rows, got {len(segment.states)}")
@@ -145,12 +165,14 @@ def _build_index(
         while index < len(postings):
             blocks = np.zeros(_WRITTEN_BLOCKS * BLOCK_BYTES, np.uint8)
             firsts, index = encode_blocks(postings, index, blocks)
+            budget.check_size(segment, (block_count + len(firsts)) * BLOCK_BYTES)
             writer.write(blocks[: len(firsts) * BLOCK_BYTES])
             first_postings.append(firsts)
             block_count += len(firsts)
         run_starts.append(block_count)
     arrays = *splitters, np.concatenate(first_postings), np.array(run_starts), writer.finish()
     header = msgspec.msgpack.encode(_Header(*(bytearray(array.data) for array in arrays)))
+    budget.check_size(segment, block_count * BLOCK_BYTES + len(header))
     writer.file_writer.write(header)
     file, checksum = writer.file_writer.finish(), xxh3_64_intdigest(header)
     return FieldIndex(file, block_count * BLOCK_BYTES, checksum, store is not None)

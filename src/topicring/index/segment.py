@@ -89,6 +89,7 @@ class Segment:
     """Any thread may read its immutable data. Only the table's thread uses `states`."""
 
     __slots__ = (
+        "_field_index",
         "_frozen_states",
         "_live_count",
         "_live_span",
@@ -98,10 +99,10 @@ class Segment:
         "dictionary",
         "dimensions",
         "encoded_bytes",
-        "field_index",
         "file_lock",
         "hot_bytes",
         "index_lock",
+        "min_index_bytes",
         "payload_bytes",
         "rotation",
         "search_segment",
@@ -125,8 +126,9 @@ class Segment:
         self.cold = cold
         self.dictionary = dictionary  # None if the cold payloads are uncompressed.
         self.file_lock = threading.Lock()  # Held while its file is written.
-        self.field_index: Any = None  # A `FieldIndex`, once it is built.
-        self.index_lock = threading.Lock()  # Held while it is.
+        self.min_index_bytes = 0  # Its field index is known to need at least this much disk.
+        self._field_index: Any = None
+        self.index_lock = threading.Lock()  # Held while its field index is built.
         # These include the deleted rows.
         self.payload_bytes = int(arrays.payload_lengths.sum())
         self.encoded_bytes = len(states) * count_fixed_bytes(dimensions) + self.payload_bytes
@@ -137,6 +139,16 @@ class Segment:
         self._frozen_states: tuple[int, weakref.ref[Bytes]] | None = None
         self.columns = _create_columns(arrays, states, self._live_count)
         self.search_segment = SearchSegment(structure, arrays.keys, arrays.vectors, states)
+
+    @property
+    def field_index(self) -> Any:
+        """A `FieldIndex` once it is built. A damaged one counts as absent, and is built again."""
+        index = self._field_index
+        return None if index is None or index.file.damage else index
+
+    @field_index.setter
+    def field_index(self, index: Any) -> None:
+        self._field_index = index
 
     @property
     def live_count(self) -> int:

@@ -165,6 +165,38 @@ def open_segment(
     return segment
 
 
+def share_segment(segment: Segment, file: StoredFile, states: Bytes) -> Segment:
+    """Like `open_segment`, with the hot part of `segment`, whose file has the same digest."""
+    payloads, vectors, _ = segment.cold
+    if not isinstance(payloads, FileBlocks) or len(states) != len(segment.states):
+        raise CorruptDataError(f"the segment file {file.ref.name} has no {len(states)} rows")
+    vectors = vectors.bind_file(file) if isinstance(vectors, FileBlocks) else None
+    return Segment(
+        segment.dimensions,
+        segment.arrays,
+        segment.search_segment.structure,
+        states,
+        ColdPart(payloads.bind_file(file), vectors, file),
+        segment.dictionary,
+        segment.rotation,
+    )
+
+
+def verify_hot_part(file: StoredFile) -> None:
+    """Raise `CorruptDataError` if `open_segment` would. It blocks, and needs little memory."""
+    for name, section in _read_header(file).sections.items():
+        checksum, stop = xxhash.xxh3_64(), section.offset + section.byte_count
+        for offset in range(section.offset, stop, _PIECE_BYTES):
+            checksum.update(file.read_at(offset, min(_PIECE_BYTES, stop - offset)))
+        if checksum.intdigest() != section.checksum:
+            raise file.report_damage(f"its section {name} fails its checksum")
+
+
+def read_hot_bytes(file: StoredFile) -> int:
+    """Return the memory that `open_segment` needs. This blocks."""
+    return sum(section.byte_count for section in _read_header(file).sections.values())
+
+
 def _read_header(file: StoredFile) -> _Header:
     stop = file.ref.byte_count - _TRAILER.size
     if stop < 0:

@@ -15,11 +15,17 @@ from topicring.curve.interval import KEY_SPACE, Interval, increment_key
 from topicring.curve.jit import bind_kernel
 from topicring.index.buffer import MAX_SEARCHED_ROWS, WriteBuffer
 from topicring.index.building import build_segment
-from topicring.index.capture import Span, TableCapture, open_segments
+from topicring.index.capture import (
+    SharedSegments,
+    Span,
+    TableCapture,
+    map_segment_files,
+    open_segments,
+)
 from topicring.index.columns import OUTSIDE_BOUNDS
 from topicring.index.compaction import Compaction
 from topicring.index.compression import Dictionary
-from topicring.index.field_index import estimate_stored_bytes, get_stored_index, lacks_index
+from topicring.index.field_index import IndexBudget, get_stored_index, lacks_index
 from topicring.index.hits import PendingHits, encode_hits
 from topicring.index.merge_policy import BULK_POLICY, MergePlan, MergePolicy, plan_merge
 from topicring.index.pending_search import PendingSearch
@@ -63,7 +69,7 @@ class TableSizes(NamedTuple):
 
     encoded_bytes: int  # As batches.
     memory_bytes: int  # Once every segment has a file.
-    stored_bytes: int  # Likewise.
+    stored_bytes: int  # Likewise. Without the field indexes, which give way.
     # What the largest merge needs beyond the table's own.
     merge_memory_bytes: int
     merge_disk_bytes: int
@@ -81,6 +87,7 @@ class DescriptorTable:
     def __init__(self, manifest: Manifest, segments: Iterable[Segment] = ()) -> None:
         self.is_searched = False  # Since the last flush. It keeps the buffer small.
         self.is_filtered = False  # Since the compactor's last check. It keeps the field indexes.
+        self.index_budget = IndexBudget()
         self._dimensions = manifest.dimensions
         self.is_wide = are_vectors_cold(manifest.dimensions)
         self._bounds = manifest.bounds
@@ -94,12 +101,15 @@ class DescriptorTable:
         self._delete_rows, self._is_any_within = _bind_kernels()
 
     @classmethod
-    def open(cls, manifest: Manifest, content: Content) -> "DescriptorTable":
+    def open(
+        cls, manifest: Manifest, content: Content, shared: SharedSegments | None = None
+    ) -> "DescriptorTable":
         """Return the table that `TableCapture.persist` stored. This blocks, and writes nothing.
 
         Raises `CorruptDataError` if a chunk or a hot part is damaged.
         """
-        return cls(manifest, open_segments(content, manifest.dimensions, get_rotation(manifest)))
+        rotation = get_rotation(manifest)
+        return cls(manifest, open_segments(content, manifest.dimensions, rotation, shared or {}))
 
     @classmethod
     def from_batches(
@@ -144,6 +154,9 @@ class DescriptorTable:
         files = [file for segment in self._segments if (file := segment.cold.file)]
         return files + [index.file for index in map(get_stored_index, self._segments) if index]
 
+    def get_shared_segments(self) -> SharedSegments:
+        return map_segment_files(self._segments)
+
     def estimate_sizes(self) -> TableSizes:
         buffer = self._buffer
         buffered_bytes = buffer.byte_count * len(buffer.live_rows) // max(buffer.row_count, 1)
@@ -152,7 +165,7 @@ class DescriptorTable:
             file_bytes = segment.hot_bytes + segment.cold_bytes
             encoded += segment.scale_to_live_rows(segment.encoded_bytes)
             memory += segment.scale_to_live_rows(segment.hot_bytes)
-            stored += segment.scale_to_live_rows(file_bytes + estimate_stored_bytes(segment))
+            stored += segment.scale_to_live_rows(file_bytes)
         max_rows, max_bytes = get_segment_limits(self._dimensions)
         row_count = self.row_count
         share = 1 / max(1, row_count / max_rows, encoded / max_bytes)
@@ -409,10 +422,8 @@ class DescriptorTable:
         return TableCapture([Span.capture(segment, interval) for segment in self._segments])
 
     def find_damaged_file(self, segment: Segment) -> StoredFile | None:
-        """Return the segment's file or that of its field index, if it is damaged."""
-        index = get_stored_index(segment)
-        files = segment.cold.file, index.file if index else None
-        return next((file for file in files if file and file.damage), None)
+        file = segment.cold.file
+        return file if file and file.damage else None
 
     def request_rewrite(self, segment: Segment) -> None:
         """Have the next merge copy the live rows of `segment`. A failed one is not repeated."""
@@ -456,7 +467,18 @@ class DescriptorTable:
 
     def find_unindexed_segment(self, must_be_large: bool) -> Segment | None:
         """Return a segment for `ensure_index`. A search begins at the other end."""
-        return next((s for s in reversed(self._segments) if lacks_index(s, must_be_large)), None)
+        segments = filter(self.index_budget.allows_build, reversed(self._segments))
+        return next((s for s in segments if lacks_index(s, must_be_large)), None)
+
+    def limit_indexes(self, max_bytes: int) -> None:
+        """Drop the stored field indexes beyond `max_bytes`, and keep later builds within that."""
+        for segment in self._segments:
+            if index := get_stored_index(segment):
+                if (byte_count := index.file.ref.byte_count) <= max_bytes:
+                    max_bytes -= byte_count
+                else:
+                    segment.field_index, segment.min_index_bytes = None, byte_count
+        self.index_budget.byte_count = max_bytes
 
     def has_unpersisted_index(self) -> bool:
         """Return whether a restart would lose an index that takes reads of the disk to build."""
@@ -479,6 +501,7 @@ class DescriptorTable:
             self._rotation,
             is_frozen=is_frozen,
             store=store,
+            index_budget=self.index_budget,
         )
 
     def _is_any_buffered(self, keys: bytes) -> bool:

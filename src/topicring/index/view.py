@@ -16,7 +16,7 @@ import numpy as np
 from topicring.curve.interval import Interval
 from topicring.curve.rotation import Rotation
 from topicring.index.columns import ColumnsList
-from topicring.index.field_index import MIN_INDEXED_ROWS, ensure_index, lacks_index
+from topicring.index.field_index import MIN_INDEXED_ROWS, IndexBudget, ensure_index, lacks_index
 from topicring.index.field_lookup import BLOCK_WORK, RowLookup
 from topicring.index.filtered_search import extract_values, match_hits
 from topicring.index.hits import PendingHits, encode_hits
@@ -72,6 +72,7 @@ class TableView:
         *,
         is_frozen: bool,
         store: FileStore | None = None,
+        index_budget: IndexBudget | None = None,
     ) -> None:
         """`search` writes large field indexes to `store`."""
         self.work = 0  # Of all searches so far.
@@ -86,7 +87,7 @@ class TableView:
         ]
         self._searcher: Searcher | WideSearcher  # Of `_filtered`, once there is a `_filter`.
         self._filter: Filter | None = None
-        self._store = store
+        self._store, self._index_budget = store, index_budget
         self._final_work = sys.maxsize  # The value of `work` at which the search gives up.
         self._lookup_due_work = sys.maxsize  # That from which the skipped lookups pay.
         self._unindexed_segments: list[Segment] = []  # Those whose index the filter would use.
@@ -120,7 +121,7 @@ class TableView:
             self._check_cancelled()
             if self.may_build_large or not lacks_index(segment, must_be_large=True):
                 with contextlib.suppress(DiskFailedError):  # A full disk must not stop reads.
-                    ensure_index(segment, self._store)
+                    ensure_index(segment, self._store, budget=self._index_budget)
         self._narrow_segments(query.filter, sys.maxsize, may_block=True)
         return self._find_hits(query, interval, may_block=True)
 

@@ -60,6 +60,9 @@ MAX_DISSOLVED_GROUPS = 16
 FIRST_JOIN_DELAY = 0.1
 MAX_JOIN_DELAY = 3.0
 DISK_RETRY_DELAY = 20.0
+# A read error counts as damage at this attempt. Each retry first loads the log and probes the disk,
+# so the attempts during an outage of the whole volume do not count.
+MAX_READ_ATTEMPTS = 3
 RECOVERY_CHECK_PERIOD = 0.5
 RIVAL_ANNOUNCEMENT_PERIOD = 2.0
 # A disk that cannot take this much more would fail again at the next write.
@@ -97,6 +100,7 @@ class MembershipLifecycle:
         self._recovered_group: RecoveredGroup | None = None
         self._may_have_missed_recovery = False  # Between memberships. `FenceCheck` explains it.
         self._mismatch_warning = MismatchWarning(context.runtime)
+        self._read_failure_count = 0  # Of the consecutive attempts to open the stored replica.
         self._was_member = False  # In an earlier membership of this process.
         duplicates = DuplicateMonitor(context, self._has_been_member, self._report_fatal_error)
         self.get_duplicate_error = duplicates.get_error
@@ -327,6 +331,8 @@ class MembershipLifecycle:
                 await self._store_recovered_group(self._recovered_group)
             case Fenced():
                 await self._hold_fenced_replica(self._state.replica)
+                if self.release_memory and not self.fenced_replica:
+                    await self.release_memory()
             case Unassigned() if self._founding:
                 await self._store_group(self._founding)
             case Unassigned() if self._elector.invitation:
@@ -403,7 +409,7 @@ class MembershipLifecycle:
             await self._changed.wait_for(lambda: self._recovered_group, RIVAL_ANNOUNCEMENT_PERIOD)
         elif not self.fences.find_covering(replica):  # A later recovery has found its group live.
             self._enter_state(Unassigned())
-            await self._open_replica(await self._copy.load_replica())
+            await self._open_replica(await self._copy.load_replica(), replica.state)
         elif await self.fences.confirm_replacement(replica) and not self._recovered_group:
             self._enter_state(Unassigned())
             if not is_empty:
@@ -472,7 +478,7 @@ class MembershipLifecycle:
         if (ring_id := self._context.endpoint.ring_id) is not None:
             self._enter_state(Unassigned())
             await self._copy.prepare_replacement(group.keeps_replaced)
-            await self._open_replica(await group.store_replica(self._context, ring_id))
+            await self._open_replica(await group.store_replica(self._context, ring_id), group.state)
         self._recovered_group = None
 
     async def _reopen_disk(self) -> None:
@@ -484,7 +490,10 @@ class MembershipLifecycle:
             self._may_have_missed_recovery = True
         await self._open_replica(stored)
 
-    async def _open_replica(self, stored: StoredReplica | None) -> None:
+    async def _open_replica(
+        self, stored: StoredReplica | None, open_state: RangeState | None = None
+    ) -> None:
+        """The replica shares the segments that `open_state` has in memory."""
         if stored is None:
             self._copy.group_id = None
             self._enter_state(Unassigned())
@@ -495,9 +504,17 @@ class MembershipLifecycle:
         membership = Membership(self._context, self._gossip, self._locator, self.fences, stored)
         if self._may_have_missed_recovery:
             membership.replica.log.suspend_service()
+        if open_state:
+            membership.replica.machine.shared_segments = open_state.table.get_shared_segments()
+        attempt_count, self._read_failure_count = self._read_failure_count + 1, 0
         try:
             await membership.replica.start()
         except CorruptDataError as error:
+            if isinstance(error.__cause__, OSError) and attempt_count < MAX_READ_ATTEMPTS:
+                logger.error("cannot read the stored replica, which may be intact: %s", error)
+                self._read_failure_count = attempt_count
+                self._enter_state(DiskFailed(DiskFailedError(str(error)), None))
+                return
             await quarantine_replica(self._context.disk, error)
             self._copy.group_id = None
             self._enter_state(Unassigned())

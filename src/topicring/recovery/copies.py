@@ -1,5 +1,6 @@
 """Reads the copies that a peer offers to a recovery, and sends parts of them to other peers."""
 
+import asyncio
 import contextlib
 import functools
 import itertools
@@ -10,6 +11,8 @@ from msgspec.structs import replace
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.fencing.fence import Fence
 from topicring.fencing.retention import RetentionSpaceError
+from topicring.index.capture import SharedSegments
+from topicring.index.segment_file import read_hot_bytes
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.errors import UnavailableError
 from topicring.model.manifest import Manifest
@@ -19,7 +22,8 @@ from topicring.protocol.commands import DecodedCommand, decode_command
 from topicring.protocol.method import Sender
 from topicring.raft.core.forks import build_lineage
 from topicring.raft.core.log import EntryLog
-from topicring.recovery.damage import repair_state
+from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
+from topicring.recovery.damage import repair_state, verify_segments
 from topicring.recovery.messages import (
     FETCH_CHUNK,
     FETCH_COPY_ROWS,
@@ -35,7 +39,8 @@ from topicring.replica.replica import Replica
 from topicring.replica.row_repair import export_readable_rows, find_unreadable_keys
 from topicring.replica.state.history import RequestHistory
 from topicring.replica.state.range_state import RangeState
-from topicring.replica.state.snapshot import RangeCapture, StreamDecoder, count_record_files
+from topicring.replica.state.snapshot import RangeCapture, StreamDecoder, list_segment_files
+from topicring.runtime.diagnostics import format_bytes
 from topicring.storage.disk import Identity, StoredReplica
 from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.storage.files import Content, MemoryFileStore
@@ -53,6 +58,7 @@ class CopyReader:
         self._exports: dict[ChunkRequest, Iterator[bytes]] = {}  # By the next expected request.
         # A read delays the log's writes, and a peer that waits to delete a copy repeats its survey.
         self._reports: dict[object, list[MemberReport]] = {}  # By the state of the quarantine.
+        self._inspection_lock = asyncio.Lock()  # A survey inspects all copies of a peer at once.
         context.endpoint.register(FETCH_CHUNK, self._handle_chunk_request)
         context.endpoint.register(FETCH_COPY_ROWS, self._handle_row_request)
 
@@ -109,27 +115,29 @@ class CopyReader:
         await repair_state(self._context, replay.state, peers)
         return replay.state
 
-    async def inspect_copy(self, identity: Identity) -> StateSummary:
-        replay, committed_requests = await self._replay_log(identity)
-        state = replay.state
-        unreadable_keys = await self._context.runtime.run_in_worker(
-            functools.partial(find_unreadable_keys, state)
-        )
-        fences = self._membership.fences.fences
-        unwritten_intervals = await self._context.runtime.run_in_worker(
-            lambda: list(_find_unwritten_intervals(state.history, fences))
-        )
-        return replace(
-            summarize_state(state),
-            committed_requests=committed_requests,
-            unwritten_intervals=unwritten_intervals,
-            damaged_row_count=len(unreadable_keys) + replay.omitted_row_count,
-            has_lost_records=replay.has_lost_records,
-        )
+    async def inspect_copy(self, identity: Identity, has_rows: bool = True) -> StateSummary:
+        """Unless it `has_rows`, it needs no memory for rows, and its counts of rows are invalid."""
+        async with self._inspection_lock:
+            replay, committed_requests = await self._replay_log(identity, has_rows)
+            state = replay.state
+            unreadable_keys = await self._context.runtime.run_in_worker(
+                functools.partial(find_unreadable_keys, state)
+            )
+            fences = self._membership.fences.fences
+            unwritten_intervals = await self._context.runtime.run_in_worker(
+                lambda: list(_find_unwritten_intervals(state.history, fences))
+            )
+            return replace(
+                summarize_state(state),
+                committed_requests=committed_requests,
+                unwritten_intervals=unwritten_intervals,
+                damaged_row_count=len(unreadable_keys) + replay.omitted_row_count,
+                has_lost_records=replay.has_lost_records,
+            )
 
     async def find_missing_requests(self, search: RequestSearch) -> list[bool]:
         """A history keeps each request that it has applied, until its issue time has expired."""
-        replay, _ = await self._replay_log(search.identity)
+        replay, _ = await self._replay_log(search.identity, has_rows=False)
         history = replay.state.history
         return [
             any(
@@ -139,29 +147,42 @@ class CopyReader:
             for sample in search.samples
         ]
 
-    async def _replay_log(self, identity: Identity | None) -> tuple[LogReplay, dict[bytes, int]]:
-        """Return the finished replay of all entries, and its `StateSummary.committed_requests`."""
+    async def _replay_log(
+        self, identity: Identity | None, has_rows: bool = True
+    ) -> tuple[LogReplay, dict[bytes, int]]:
+        """Return the finished replay of all entries, and its `StateSummary.committed_requests`.
+
+        It shares the segments that the open replica has, so only the others take memory.
+        """
         manifest, replica = self._context.manifest, self.get_replica()
-        source: RangeCapture | Content
+        run_in_worker = self._context.runtime.run_in_worker
         commands: Iterable[tuple[int, DecodedCommand]]
         if identity is None:
             return LogReplay(manifest, Content(())), {}
         if replica and replica.identity == identity:
-            source, commands = RangeCapture(replica.state), [*replica.machine.pending.items()]
+            capture, commands = RangeCapture(replica.state), [*replica.machine.pending.items()]
             acknowledged_index = replica.log.acknowledged_index
+            # A survey writes nothing, because the disk may be full or failing.
+            content = await run_in_worker(lambda: capture.persist(MemoryFileStore()))
+            shared = capture.get_shared_segments()
         elif stored := await self._find_copy(identity):
-            source = Content(stored.snapshot.chunks, stored.snapshot.files)
+            content = Content(stored.snapshot.chunks, stored.snapshot.files)
             commands = list_commands(stored, manifest)
             acknowledged_index = stored.hard_state.acknowledged_index
+            shared = replica.state.table.get_shared_segments() if replica else {}
+            if has_rows and (
+                byte_count := await run_in_worker(lambda: _count_new_bytes(content, shared))
+            ):
+                await self._check_memory(
+                    byte_count, f"its quarantined copy of group {identity.group_id:016x}"
+                )
         else:
             self.clear_reports()
             name = self._context.endpoint.local.name
             raise UnavailableError(f"peer {name} has changed its group since the survey")
 
         def build_state() -> tuple[LogReplay, dict[bytes, int]]:
-            # A survey writes nothing, because the disk may be full or failing.
-            content = source if isinstance(source, Content) else source.persist(MemoryFileStore())
-            replay, sample = LogReplay(manifest, content), None
+            replay, sample = LogReplay(manifest, content, shared, has_rows), None
             for index, command in commands:
                 if sample is None and index > acknowledged_index:
                     sample = _sample_requests(replay.state)
@@ -169,7 +190,20 @@ class CopyReader:
             state = replay.finish()
             return replay, _sample_requests(state) if sample is None else sample
 
-        return await self._context.runtime.run_in_worker(build_state)
+        return await run_in_worker(build_state)
+
+    async def _check_memory(self, byte_count: int, subject: str) -> None:
+        """Raise unless `byte_count` more bytes fit. Otherwise the kernel would end the peer."""
+        measure_free_bytes = self._context.runtime.measure_available_memory
+        required_bytes = byte_count + MEMORY_MARGIN_BYTES
+        if measure_free_bytes() < required_bytes and self._membership.release_memory:
+            await self._membership.release_memory()  # An earlier inspection may have left garbage.
+        if (free_bytes := measure_free_bytes()) < required_bytes:
+            raise UnavailableError(
+                f"peer {self._context.endpoint.local.name} needs {format_bytes(required_bytes)} "
+                f"of memory to read {subject}, but only {format_bytes(free_bytes)} are free; "
+                "restart it with more memory or a higher --max-memory"
+            )
 
     async def fetch_state(self, source: Import) -> RangeState:
         """Return a state with the rows of `source.interval`."""
@@ -180,6 +214,7 @@ class CopyReader:
             chunk = await context.endpoint.call(source.peer, FETCH_CHUNK, request, COPY_TIMEOUT)
             if chunk is None:
                 return await context.runtime.run_in_worker(decoder.finish)
+            await self._check_memory(len(chunk), f"more of the rows from peer {source.peer.name}")
             await context.runtime.run_in_worker(functools.partial(decoder.add_chunk, chunk))
             index += 1
 
@@ -205,8 +240,8 @@ class CopyReader:
 
         batches = [await read_rows(replica.state)] if (replica := self.get_replica()) else []
         for report in await self.describe_quarantined_copies():
-            replay, _sample = await self._replay_log(report.identity)
-            batches.append(await read_rows(replay.state))
+            async with self._inspection_lock:
+                batches.append(await read_rows((await self._replay_log(report.identity))[0].state))
         return batches
 
     async def _export_interval(self, identity: Identity, interval: Interval) -> Iterator[bytes]:
@@ -221,6 +256,11 @@ def list_commands(
     for entry in stored.entries:
         if entry.command:
             yield entry.index, decode_command(entry.command, manifest.dimensions)
+
+
+def _count_new_bytes(content: Content, shared: SharedSegments) -> int:
+    files = list_segment_files(content)
+    return sum(read_hot_bytes(file) for file in files if file.ref not in shared)
 
 
 def _find_unwritten_intervals(
@@ -260,7 +300,7 @@ def summarize_state(state: RangeState) -> StateSummary:
 async def load_quarantined_copy(context: ReplicaContext, name: str) -> StoredReplica:
     """A read error fails the survey of another peer, so its message names this one."""
     try:
-        return await context.disk.load_quarantined(name, count_record_files)
+        return await context.disk.load_quarantined(name, verify_segments)
     except DiskFailedError as error:
         raise DiskFailedError(
             f"peer {context.endpoint.local.name} cannot read {name} in its data directory "

@@ -9,6 +9,7 @@ import functools
 import logging
 from collections.abc import Iterable
 
+from topicring.index.segment_file import verify_hot_part
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import TopicringError
 from topicring.model.keys import split_keys
@@ -18,12 +19,23 @@ from topicring.recovery.messages import FETCH_COPY_ROWS
 from topicring.replica.context import ReplicaContext
 from topicring.replica.row_repair import find_unreadable_keys, remove_damage, replace_identical_rows
 from topicring.replica.state.range_state import RangeState
+from topicring.replica.state.snapshot import list_segment_files
 from topicring.runtime.tasks import gather_results
+from topicring.storage.files import Content
 
 logger = logging.getLogger(__name__)
 
 ROWS_PER_FETCH = 512  # About 10 MiB at most.
 FETCH_TIMEOUT = 30.0  # The source may have to load a quarantined copy.
+
+
+def verify_segments(content: Content) -> None:
+    """Raise `CorruptDataError` unless the key and the digest of every row are readable.
+
+    A recovery can do without any other part of a copy, and its inspection counts that damage.
+    """
+    for file in list_segment_files(content):
+        verify_hot_part(file)
 
 
 async def repair_state(

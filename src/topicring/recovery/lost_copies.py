@@ -9,9 +9,8 @@ from topicring.curve.interval_set import IntervalSet
 from topicring.fencing.fence import Fence
 from topicring.gossip.gossip import Gossip
 from topicring.membership.lifecycle import MembershipLifecycle
-from topicring.model.errors import TopicringError
-from topicring.recovery.copies import COPY_TIMEOUT
-from topicring.recovery.messages import INSPECT_COPY
+from topicring.model.errors import TopicringError, UnavailableError
+from topicring.recovery.copies import CopyReader
 from topicring.recovery.quarantine import summarize_quarantined_copy
 from topicring.recovery.ranking import Copy, list_copies
 from topicring.recovery.redundancy import list_owners
@@ -24,13 +23,18 @@ logger = logging.getLogger(__name__)
 CHECK_PERIOD = 10.0
 CALL_TIMEOUT = 3.0
 REFRESH_TIMEOUT = 1.0
+DEPARTURE_TIMEOUT = 10.0  # Longer than an election.
 
 
 class LostCopyMonitor:
     """Reads each copy once, and compares it with its keys' owners again after each recovery."""
 
     def __init__(
-        self, context: ReplicaContext, gossip: Gossip, membership: MembershipLifecycle
+        self,
+        context: ReplicaContext,
+        gossip: Gossip,
+        membership: MembershipLifecycle,
+        copies: CopyReader,
     ) -> None:
         self._context = context
         self._gossip = gossip
@@ -40,6 +44,9 @@ class LostCopyMonitor:
         self._compared_fences: list[Fence] | None = None  # None until every owner has answered.
         self._replayed_names: set[str] = set()  # Their holders have a complete `StateSummary`.
         self._notices: list[str] = []
+        self._unowned_names: list[str] = []  # Of the copies with keys whose owner did not answer.
+        self._copies = copies
+        self._lock = asyncio.Lock()
 
     def get_warning(self) -> str | None:
         return ". ".join(self._notices) or None
@@ -48,11 +55,32 @@ class LostCopyMonitor:
         while True:
             await asyncio.sleep(CHECK_PERIOD)
             try:
-                if not self._membership.disk_error:
-                    await self._read_copies()
-                    await self._compare_copies()
+                await self._check_copies()
             except TopicringError as error:
                 logger.warning("cannot check the quarantined copies: %s", error)
+
+    async def check_departure(self) -> None:
+        """Raise if a copy may have writes that the ring lacks. No recovery asks a departed peer."""
+        get_time = self._context.runtime.get_time
+        deadline = get_time() + DEPARTURE_TIMEOUT
+        await self._check_copies()
+        while self._unowned_names and not self._notices:
+            if get_time() > deadline:
+                raise UnavailableError(
+                    f"{', '.join(self._unowned_names)} in the data directory may be needed for a "
+                    "recovery, because some of its keys have no owner that answers; wait for that "
+                    "range, run `topicring recover`, or move the copy elsewhere"
+                )
+            await asyncio.sleep(REFRESH_TIMEOUT)
+            await self._check_copies()
+        if warning := self.get_warning():
+            raise UnavailableError(warning)
+
+    async def _check_copies(self) -> None:
+        async with self._lock:
+            if not self._membership.disk_error:
+                await self._read_copies()
+                await self._compare_copies()
 
     async def _read_copies(self) -> None:
         store = self._membership.quarantine
@@ -70,26 +98,28 @@ class LostCopyMonitor:
     async def _compare_copies(self) -> None:
         if (fences := self._membership.fences.fences) == self._compared_fences:
             return
-        notices, has_all_owners = [], True
+        notices, unowned_names = [], []
         for name, holder in self._holders.items():
             if holder is None or holder.member.identity.ring_id != self._context.endpoint.ring_id:
                 continue
             copies = list(list_copies([holder]))
             owners = await self._fetch_owners(copies)
             owned = IntervalSet(owner.interval for owner in owners)
-            has_all_owners &= not any(owned.find_gaps(copy.interval) for copy in copies)
+            if any(owned.find_gaps(copy.interval) for copy in copies):
+                unowned_names.append(name)
             if lost := ", ".join(map(str, await self._find_lost_intervals(name, holder, owners))):
                 notices.append(
                     f"{name} in the data directory has writes to {lost} that the ring lacks, and "
                     "they may have been acknowledged. To revert to that copy, run `topicring "
                     f"recover --restore {holder.group_id:016x}`; otherwise move it elsewhere"
                 )
-        self._notices, self._compared_fences = notices, fences if has_all_owners else None
+        self._notices, self._unowned_names = notices, unowned_names
+        self._compared_fences = None if unowned_names else fences
 
     async def _find_lost_intervals(
         self, name: str, holder: SurveyedCopy, owners: list[Copy]
     ) -> list[Interval]:
-        """Replay the whole copy only if its summary cannot rule them out."""
+        """Replay the copy's log only if its summary cannot rule them out."""
         # Up to release 0.4, a fence named no copies. That says nothing about what it has lost.
         fences = [f for f in self._membership.fences.fences if f.known_generations is not None]
 
@@ -98,8 +128,7 @@ class LostCopyMonitor:
             return list(IntervalSet(choice.interval for choice in choices if choice.copy))
 
         if name not in self._replayed_names and compare_copy():
-            endpoint, identity = self._context.endpoint, holder.member.identity
-            state = await endpoint.call(endpoint.local, INSPECT_COPY, identity, COPY_TIMEOUT)
+            state = await self._copies.inspect_copy(holder.member.identity, has_rows=False)
             self._holders[name] = holder = dataclasses.replace(holder, state=state)
             self._replayed_names.add(name)
         return compare_copy()

@@ -5,14 +5,13 @@ import logging
 
 from msgspec.structs import replace
 
-from topicring.curve.interval import KEY_SPACE
 from topicring.fencing.quarantine_store import CopyOrigin, QuarantineStore
 from topicring.fencing.retention import confirm_owners
 from topicring.gossip.gossip import Gossip
 from topicring.health.liveness import find_leaderless_ids
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.errors import TopicringError
-from topicring.model.ring import COPY_COUNT
+from topicring.model.ring import COPY_COUNT, RangeRecord
 from topicring.recovery.copies import (
     describe_stored_copy,
     list_commands,
@@ -20,11 +19,12 @@ from topicring.recovery.copies import (
     summarize_state,
 )
 from topicring.recovery.ranking import list_copies
-from topicring.recovery.redundancy import is_redundant
+from topicring.recovery.redundancy import has_current_copies, is_redundant
 from topicring.recovery.survey import SurveyedCopy, fetch_survey_replies
 from topicring.replica.context import ReplicaContext
 from topicring.replica.ownership import predict_ownership
 from topicring.replica.state.snapshot import read_ownership
+from topicring.runtime.tasks import gather_results
 from topicring.storage.errors import CorruptDataError
 
 logger = logging.getLogger(__name__)
@@ -120,8 +120,10 @@ class QuarantineCleaner:
         range_map, fences = self._gossip.range_map, self._membership.fences
         if copy is None:  # No recovery can read it. Its keys are unknown, so all must be healthy.
             # The map may be stale, so it only saves the calls that would fail.
-            may_be_healthy = not (range_map.gaps or find_leaderless_ids(range_map, ()))
-            return may_be_healthy and await confirm_owners(self._context, self._gossip, [KEY_SPACE])
+            if range_map.gaps or find_leaderless_ids(range_map, ()):
+                return False
+            checks = (self._check_range(r, min_copy_count) for r in range_map.get_records())
+            return all(await gather_results(*checks))
         records = list(filter(None, [range_map.get_record(copy.group_id)]))
         for held_copy in list_copies([copy]):
             await self._gossip.refresh_routes(held_copy.interval, REFRESH_TIMEOUT)
@@ -132,6 +134,17 @@ class QuarantineCleaner:
                 peers += fence.peers
         replies = await fetch_survey_replies(self._context.endpoint, peers, fences, CALL_TIMEOUT)
         return is_redundant(copy, origin, fences.fences, replies, min_copy_count)
+
+    async def _check_range(self, record: RangeRecord, min_copy_count: int) -> bool:
+        """A commit needs 3 disks, and this peer's may be the third once it has the space."""
+        if await confirm_owners(self._context, self._gossip, [record.interval]):
+            return True
+        if min_copy_count >= COPY_COUNT:
+            return False
+        endpoint, fences = self._context.endpoint, self._membership.fences
+        peers = (member.peer for member in record.members)
+        replies = await fetch_survey_replies(endpoint, peers, fences, CALL_TIMEOUT)
+        return has_current_copies(record.interval, replies, min_copy_count)
 
 
 async def summarize_quarantined_copy(

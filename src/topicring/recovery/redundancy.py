@@ -10,6 +10,7 @@ above it. So they never all give up their copies, and the best one is the last t
 from collections.abc import Iterable, Sequence
 
 from topicring.curve.interval import Interval
+from topicring.curve.interval_set import IntervalSet
 from topicring.fencing.fence import Fence, Restoration
 from topicring.fencing.quarantine_store import CopyOrigin
 from topicring.protocol.raft_state import Position
@@ -64,6 +65,27 @@ def is_redundant(
         for copy in list_copies([holder])
         for part in split_interval(copy.interval, intervals)
     )
+
+
+def has_current_copies(
+    interval: Interval, replies: Sequence[SurveyReply], min_copy_count: int
+) -> bool:
+    """Return whether each key has a confirmed leader, whose acknowledged log enough peers have."""
+    members = [reply.member for reply in replies if reply.member]
+
+    def count_copies(leader: MemberReport) -> int:
+        min_position = leader.last_position[0], leader.lineage.acknowledged_index
+        return len(
+            {
+                member.peer.credential_name
+                for member in members
+                if member.identity.group_id == leader.identity.group_id
+                and member.last_position >= min_position
+            }
+        )
+
+    owners = (o for o in list_owners(members) if count_copies(o.holder.member) >= min_copy_count)
+    return not IntervalSet(owner.interval for owner in owners).find_gaps(interval)
 
 
 def list_owners(members: Iterable[MemberReport]) -> list[Copy]:

@@ -34,6 +34,7 @@ class RecoveryService:
         context: ReplicaContext,
         range_map: RangeMap,
         membership: MembershipLifecycle,
+        copies: CopyReader,
         grant_checker: GrantChecker,
     ) -> None:
         self._grant_checker = grant_checker
@@ -41,7 +42,7 @@ class RecoveryService:
         self._range_map = range_map
         self._membership = membership
         self._fences = membership.fences
-        self._copies = CopyReader(context, membership)
+        self._copies = copies
         self._name = context.endpoint.local.name
         # In memory only: a takeover needs an equal value, so a restart refuses them all.
         self._promised_generation = 0
@@ -127,6 +128,9 @@ class RecoveryService:
                 await self._extend_group(replica, request)
             else:
                 await self._create_group(replica, request)
+                del replica  # It is closed, and only a collection frees its reference cycles.
+                if self._membership.release_memory:
+                    await self._membership.release_memory()
             return True
 
     async def _extend_group(self, replica: Replica, request: messages.TakeoverRequest) -> None:

@@ -6,7 +6,7 @@ import math
 from collections.abc import Awaitable, Callable
 
 from topicring.index.compaction import Compaction
-from topicring.index.field_index import ensure_index, lacks_index
+from topicring.index.field_index import IndexBudgetError, ensure_index, lacks_index
 from topicring.index.merge_policy import (
     BULK_POLICY,
     IDLE_POLICY,
@@ -174,8 +174,12 @@ class Compactor:
                 raise _BusyError
 
         try:
-            build = functools.partial(ensure_index, segment, self._store, check_quiet)
+            build = functools.partial(
+                ensure_index, segment, self._store, check_quiet, table.index_budget
+            )
             await self._runtime.run_in_worker(build)
+        except IndexBudgetError as error:  # Filters test the payloads, and merges go on.
+            logger.info("a segment stays without an index: %s", error)
         except _BusyError:
             self._quiet_time = get_time() + 1 + RETRY_DELAY_FACTOR * (get_time() - start_time)
 

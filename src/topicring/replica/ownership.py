@@ -18,12 +18,17 @@ def predict_ownership(
     state.interval, state.generation = applied.interval, applied.generation
     state.outgoing, state.incoming = copy.copy(applied.outgoing), copy.copy(applied.incoming)
     for index, command in commands:
-        if isinstance(command, Seal):  # It would compare the rows.
-            if state.incoming and state.incoming.phase is TargetPhase.RESERVED:
-                state.incoming.phase = TargetPhase.SEALED
-        elif not isinstance(command, Write | Stage):
-            apply_command(state, command, index)
+        if not isinstance(command, Write | Stage):
+            apply_without_rows(state, command, index)
     return state
+
+
+def apply_without_rows(state: RangeState, command: DecodedCommand, index: int) -> None:
+    """Like `apply_command`, for a state that lacks the rows of its checkpoint."""
+    if not isinstance(command, Seal):  # It would compare the rows.
+        apply_command(state, command, index)
+    elif state.incoming and state.incoming.phase is TargetPhase.RESERVED:
+        state.incoming.phase = TargetPhase.SEALED
 
 
 def predict_replica_ownership(replica: Replica) -> RangeState:

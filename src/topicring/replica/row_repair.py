@@ -7,7 +7,6 @@ merge of the segment then reads no damaged block.
 
 import contextlib
 import functools
-from collections import deque
 from collections.abc import Callable
 
 import numpy as np
@@ -23,7 +22,7 @@ from topicring.replica.context import ReplicaContext
 from topicring.replica.state.machine import RangeMachine
 from topicring.replica.state.range_state import RangeState
 from topicring.storage.errors import CorruptDataError
-from topicring.storage.file_store import read_verified_blocks
+from topicring.storage.file_store import is_file_intact
 from topicring.storage.files import FileRef, FileStore
 
 # The reply is a batch of those of the concatenated keys whose rows the member can read.
@@ -113,8 +112,7 @@ def find_unreadable_keys(state: RangeState) -> list[bytes]:
     """Verify every file of the rows, and return the keys in damaged blocks, sorted. This blocks."""
     table = state.table
     for file in table.list_files():
-        with contextlib.suppress(CorruptDataError):  # The file records its damage.
-            deque(read_verified_blocks(file), 0)
+        is_file_intact(file)  # The file records its damage.
     keys: set[bytes] = set()
     for span in table.capture().spans:
         if table.find_damaged_file(span.segment):

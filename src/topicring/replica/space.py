@@ -167,6 +167,7 @@ class SpaceMonitor:
             space.count_reserve_bytes(size),
             space.count_spare_bytes(size),
         )
+        self._machine.state.table.limit_indexes(spare_disk_bytes - space.old_log_bytes)
         if spare_disk_bytes >= 0:
             self.warning.clear()
         else:

@@ -22,6 +22,7 @@ from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.model.status import PeerStatus, QuorumReadCause, Role
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.router import LogRouter
+from topicring.recovery.copies import CopyReader
 from topicring.recovery.election import ConfirmedElection
 from topicring.recovery.grant_check import GrantChecker
 from topicring.recovery.lost_copies import LostCopyMonitor
@@ -102,13 +103,16 @@ class Peer:
         self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)
         self.election = ConfirmedElection(endpoint, self.membership)
         self._cleaner = QuarantineCleaner(self._context, self.gossip, self.membership)
-        self._lost_copies = LostCopyMonitor(self._context, self.gossip, self.membership)
+        copies = CopyReader(self._context, self.membership)
+        self._lost_copies = LostCopyMonitor(self._context, self.gossip, self.membership, copies)
         self.doctor = Doctor(self._context, self.membership, self.get_status)
         self.gossip.roster.find_leaderless_ids = self.find_leaderless_ids
         self.surveyor = Surveyor(runtime, endpoint, self.gossip)
         HandoffService(self._context, replicas, self.membership.fences.covers_handoff)
         grant_checker = GrantChecker(endpoint, verifier)
-        RecoveryService(self._context, self.gossip.range_map, self.membership, grant_checker)
+        RecoveryService(
+            self._context, self.gossip.range_map, self.membership, copies, grant_checker
+        )
         FounderReservation(runtime, endpoint, seeds)
         MembershipService(self._context, self.gossip, self.membership, replicas)
 
@@ -137,6 +141,7 @@ class Peer:
 
     async def leave(self) -> None:
         """Leave the exchange permanently. Call `stop` afterwards."""
+        await self._lost_copies.check_departure()
         await self.membership.leave()
         self.gossip.roster.report_departure()
 

@@ -9,16 +9,16 @@ from typing import Protocol, TypeVar
 
 from topicring.protocol.raft_state import Entry, HardState
 from topicring.storage.disk import (
+    ContentVerifier,
     Converter,
     DiskSpace,
     Identity,
-    OptionalFileCounter,
     Snapshot,
     StoredEntries,
     StoredReplica,
 )
 from topicring.storage.errors import CorruptDataError, DiskFailedError
-from topicring.storage.file_store import DiskFileStore
+from topicring.storage.file_store import DiskFileStore, verify_content
 from topicring.storage.file_system import (
     FileSystem,
     build_failure,
@@ -160,9 +160,9 @@ class DataDirectory:
         return await self._submit("list_quarantined", Lane.FOREGROUND, self._store.list_quarantined)
 
     async def load_quarantined(
-        self, name: str, count_optional_files: OptionalFileCounter = lambda _: 0
+        self, name: str, verify: ContentVerifier = verify_content
     ) -> StoredReplica:
-        operation = partial(self._store.load_quarantined, name, count_optional_files)
+        operation = partial(self._store.load_quarantined, name, verify)
         return await self._submit("load_quarantined", Lane.BACKGROUND, operation)
 
     async def delete_quarantined(self, name: str) -> None:
@@ -184,6 +184,7 @@ class DataDirectory:
                 replica_bytes=replica_bytes,
                 checkpoint_bytes=checkpoint_bytes,
                 old_log_bytes=old_log_bytes,
+                optional_bytes=sum(f.ref.byte_count for f in self.list_files() if f.is_optional),
             )
 
         self._watermark.check_lock()

@@ -16,8 +16,8 @@ T = TypeVar("T")
 
 # Turns the chunks of a snapshot of formats 1 to 3 into this format's content. It may block.
 Converter = Callable[[Iterable[bytes], FileStore], Content]
-# Returns, from a snapshot's chunks, how many of its first files a reader can do without.
-OptionalFileCounter = Callable[[Iterable[bytes]], int]
+# Reads the files of a snapshot, and raises `CorruptDataError` for damage that a reader cannot bear.
+ContentVerifier = Callable[[Content], None]
 
 
 class Identity(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -64,6 +64,7 @@ class DiskSpace:
     replica_bytes: int = 0  # Of the open replica's files and log.
     checkpoint_bytes: int = 0  # Of the new files that no checkpoint names yet.
     old_log_bytes: int = 0  # See `Disk.limit_old_logs`.
+    optional_bytes: int = 0  # The part of `replica_bytes` in files that are `is_optional`.
 
     @property
     def margin_bytes(self) -> int:
@@ -71,12 +72,15 @@ class DiskSpace:
 
     def count_reserve_bytes(self, size: StateSize) -> int:
         """Return what must stay free for a replica of `size`. Its log may be more compact."""
-        growth_bytes = max(0, size.snapshot_bytes - self.replica_bytes)
+        growth_bytes = max(0, size.snapshot_bytes - self.replica_bytes + self.optional_bytes)
         return growth_bytes + size.reserve_disk_bytes + self.margin_bytes
 
     def count_spare_bytes(self, size: StateSize) -> int:
-        """Return the space beyond the reserve. New files use the reserve, and old logs give way."""
-        temporary_bytes = self.checkpoint_bytes + self.old_log_bytes
+        """Return the space beyond the reserve. New files use the reserve.
+
+        Old logs and optional files give way.
+        """
+        temporary_bytes = self.checkpoint_bytes + self.old_log_bytes + self.optional_bytes
         return self.free_bytes + temporary_bytes - self.count_reserve_bytes(size)
 
 
@@ -103,8 +107,8 @@ class Disk(Protocol):
     async def load(self, convert: Converter | None = None) -> StoredReplica | None:
         """Return the replica, or None if there is none. Raises `CorruptDataError`.
 
-        It verifies the log and the sizes of the files; their readers verify their content. It first
-        migrates a replica of an earlier format, by default with the same chunks.
+        It verifies the log. The readers of the files verify those; each read of a missing or short
+        one fails. It first migrates a replica of an earlier format, by default keeping its chunks.
         """
 
     async def create(
@@ -175,12 +179,10 @@ class Disk(Protocol):
     async def list_quarantined(self) -> list[str]:
         """Return the names of the quarantined copies, oldest first."""
 
-    async def load_quarantined(
-        self, name: str, count_optional_files: OptionalFileCounter = ...
-    ) -> StoredReplica:
-        """Like `load`, but it verifies every byte, changes nothing, and closes no replica.
+    async def load_quarantined(self, name: str, verify: ContentVerifier = ...) -> StoredReplica:
+        """Like `load`, but it changes nothing, and closes no replica.
 
-        An optional file is not verified. If it is missing or short, each read of it fails.
+        By default it verifies every byte. A read error raises `DiskFailedError`.
         """
 
     async def delete_quarantined(self, name: str) -> None: ...

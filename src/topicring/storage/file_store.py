@@ -26,7 +26,7 @@ from topicring.storage.file_system import (
     translate_errors,
     use_temporary_path,
 )
-from topicring.storage.files import FileRef, StoredFile
+from topicring.storage.files import Content, FileRef, StoredFile
 
 STAGING_NAME = "files" + TEMPORARY_SUFFIX
 # The largest folio. `drop_cache` skips one that it covers only in part.
@@ -44,6 +44,7 @@ class DiskFile:
 
     def __init__(self, store: "DiskFileStore", handle: OpenFile, staged_path: str | None) -> None:
         self.damage: str | None = None
+        self.is_optional = False
         self.handle = handle
         self.staged_path = staged_path
         self.is_synced = staged_path is None
@@ -253,6 +254,20 @@ class DiskFileStore:
                 raise
             self._file_system.rename(temporary_path, path)
         return True
+
+
+def verify_content(content: Content) -> None:
+    for file in content.files:
+        deque(read_verified_blocks(file), 0)
+
+
+def is_file_intact(file: StoredFile) -> bool:
+    """Read all of `file`, which records any damage."""
+    try:
+        deque(read_verified_blocks(file), 0)
+    except CorruptDataError:
+        return False
+    return True
 
 
 def read_verified_blocks(file: StoredFile, *, is_uncached: bool = False) -> Iterator[bytes]:

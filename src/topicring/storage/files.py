@@ -29,6 +29,7 @@ class StoredFile(Protocol):
 
     ref: FileRef
     damage: str | None  # The first reported reason, until the file is repaired.
+    is_optional: bool  # Set by a reader that can derive it again. It gives way to other data.
 
     def read_at(self, offset: int, byte_count: int) -> bytes:
         """Blocks, so the event loop must not call it."""
@@ -84,6 +85,7 @@ class MemoryFile:
         self.data = bytearray()
         self.is_cached = True
         self.damage: str | None = None
+        self.is_optional = False
 
     def write(self, data: bytes | memoryview) -> None:
         self.data += data
@@ -109,7 +111,7 @@ class MemoryFile:
 
     def report_damage(self, reason: str) -> CorruptDataError:
         self.damage = self.damage or reason
-        return CorruptDataError(f"the file {self.ref.name} is damaged: {reason}")
+        return CorruptDataError(f"the file {self.ref.name} is damaged: {self.damage}")
 
 
 class MemoryFileStore:

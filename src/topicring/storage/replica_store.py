@@ -8,19 +8,24 @@ import contextlib
 import dataclasses
 import threading
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 
 from topicring.protocol.raft_state import Entry, HardState
 from topicring.runtime.files import TEMPORARY_SUFFIX, is_out_of_space
 from topicring.storage.disk import (
+    ContentVerifier,
     Converter,
-    OptionalFileCounter,
     Snapshot,
     StoredEntries,
     StoredReplica,
 )
 from topicring.storage.errors import CorruptDataError, DiskFailedError, DiskFullError
-from topicring.storage.file_store import DiskFile, DiskFileStore, read_verified_blocks
+from topicring.storage.file_store import (
+    DiskFile,
+    DiskFileStore,
+    read_verified_blocks,
+    verify_content,
+)
 from topicring.storage.file_system import (
     FileSystem,
     delete_tree,
@@ -30,7 +35,7 @@ from topicring.storage.file_system import (
     translate_errors,
     use_temporary_path,
 )
-from topicring.storage.files import FileRef, MemoryFile, StoredFile
+from topicring.storage.files import Content, FileRef, MemoryFile, StoredFile
 from topicring.storage.legacy.copies import is_legacy_copy, read_legacy_copy
 from topicring.storage.log_file import LogFile, LogHeader
 from topicring.storage.log_history import LogHistory, read_entries
@@ -94,9 +99,10 @@ class ReplicaStore:
         self._file_system.sync_directory(directory)
         log, entries = LogFile.open(self._file_system, f"{directory}/{LOG_NAME}", is_writable=True)
         refs = log.header.files
-        files = {ref.name: self._file_store.open_file(directory, ref) for ref in refs}
-        self._set_replica(directory, log, files, ())
-        self._delete_unnamed_files()
+        files = {ref.name: self._open_file(directory, ref) for ref in refs}
+        present = {name: file for name, file in files.items() if isinstance(file, DiskFile)}
+        self._set_replica(directory, log, present, ())
+        self._delete_unnamed_files(files)
         return self._build_stored_replica(log, entries, [files[ref.name] for ref in refs])
 
     def create(self, stored: StoredReplica) -> None:
@@ -136,7 +142,7 @@ class ReplicaStore:
         finally:
             if self._log:  # Otherwise it is unknown which of the two logs is durable.
                 with contextlib.suppress(OSError):
-                    self._delete_unnamed_files()
+                    self._delete_unnamed_files(self._files)
 
     def verify_files(self, max_bytes: int) -> None:
         """Continue to read the replica from the device, up to `max_bytes` or the end of a pass."""
@@ -244,27 +250,24 @@ class ReplicaStore:
         return [path.rpartition("/")[2] for path in self._list_directories(_QUARANTINE_PREFIX)]
 
     def load_quarantined(
-        self, name: str, count_optional_files: OptionalFileCounter = lambda _: 0
+        self, name: str, verify: ContentVerifier = verify_content
     ) -> StoredReplica:
-        """Verify every byte: nothing repairs such a copy, so a recovery must not rely on it."""
+        """Nothing repairs such a copy, so a recovery must not rely on it unverified."""
         directory = f"{self._data_directory}/{name}"
         if is_legacy_copy(self._file_system, directory):
             stored = read_legacy_copy(self._file_system, directory)
             deque(stored.snapshot.chunks, 0)
             return stored
         log, entries = LogFile.open(self._file_system, f"{directory}/{LOG_NAME}", is_writable=False)
-        refs = log.header.files
-        optional_count = count_optional_files(_StoredChunks(log, self._data_directory))
-        files = {ref: self._open_optional_file(directory, ref) for ref in refs[:optional_count]}
-        for ref in dict.fromkeys(refs[optional_count:]):
-            files[ref] = self._file_store.open_file(directory, ref)
-            try:
-                deque(read_verified_blocks(files[ref]), 0)
-            except CorruptDataError as error:
-                if isinstance(error.__cause__, OSError):  # The copy may be intact.
-                    raise error.__cause__ from None
-                raise
-        return self._build_stored_replica(log, entries, [files[ref] for ref in refs])
+        files = [self._open_file(directory, ref) for ref in log.header.files]
+        stored = self._build_stored_replica(log, entries, files)
+        try:
+            verify(Content(stored.snapshot.chunks, files))
+        except CorruptDataError as error:
+            if isinstance(error.__cause__, OSError):  # The copy may be intact.
+                raise error.__cause__ from None
+            raise
+        return stored
 
     def delete_quarantined(self, name: str) -> None:
         self._delete_copy(f"{self._data_directory}/{name}")
@@ -284,12 +287,13 @@ class ReplicaStore:
         stored = dataclasses.replace(stored, snapshot=Snapshot(stored.snapshot.point, *content))
         self._write_copy(_REPLICA_PREFIX, stored, before_commit)
 
-    def _open_optional_file(self, directory: str, ref: FileRef) -> StoredFile:
+    def _open_file(self, directory: str, ref: FileRef) -> StoredFile:
+        """A missing or short file fails each read. Only its reader knows whether it is needed."""
         try:
             return self._file_store.open_file(directory, ref)
-        except CorruptDataError:
+        except CorruptDataError as error:
             empty_file = MemoryFile()
-            empty_file.ref = ref
+            empty_file.ref, empty_file.damage = ref, str(error)
             return empty_file
 
     def _build_stored_replica(
@@ -335,6 +339,10 @@ class ReplicaStore:
                 files[name] = known
             else:
                 files[name] = self._file_store.add_to_directory(file, directory, list_sources)
+                if isinstance(file, DiskFile) and file.staged_path and files[name] is not file:
+                    # Without hard links, the disk need not hold more than one file twice.
+                    file.adopt_content(files[name])
+                    self._file_store.free_released_files()
         return files
 
     def _replace_log(self, old: LogFile, snapshot: Snapshot, keep_later_entries: bool) -> None:
@@ -391,9 +399,9 @@ class ReplicaStore:
         for file in files.values():
             self._file_store.unstage_file(file)
 
-    def _delete_unnamed_files(self) -> None:
+    def _delete_unnamed_files(self, kept_names: Container[str]) -> None:
         for name in self._file_system.list_names(self._directory):
-            if name.endswith((".file", TEMPORARY_SUFFIX)) and name not in self._files:
+            if name.endswith((".file", TEMPORARY_SUFFIX)) and name not in kept_names:
                 self._file_system.delete_file(f"{self._directory}/{name}")
 
     def _get_log(self) -> LogFile:

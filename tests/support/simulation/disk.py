@@ -50,7 +50,8 @@ class DiskImage:
     def replica(self):
         """The `StoredReplica` that a start would load; None if there is none, or it is corrupt."""
         with contextlib.suppress(CorruptDataError):
-            return self._open_store().load()
+            stored = self._open_store().load()
+            return None if stored and any(file.damage for file in stored.snapshot.files) else stored
 
     @functools.cached_property
     def is_corrupt(self):
@@ -58,6 +59,8 @@ class DiskImage:
         store = self._open_store()
         try:
             if store.load():
+                if self.replica is None:
+                    return True
                 store.verify_files(math.inf)
         except CorruptDataError:
             return True

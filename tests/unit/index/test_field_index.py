@@ -14,7 +14,8 @@ from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.query import Query
 from topicring.protocol.replica_messages import HITS_DECODER
-from topicring.storage.errors import CorruptDataError, DiskFailedError
+from topicring.storage.errors import DiskFailedError
+from topicring.storage.files import Content
 
 ROW_COUNT = 20_000
 MANIFEST = Manifest(exchange_id="test", dimensions=2)
@@ -97,9 +98,27 @@ def test_damaged_index_never_reaches_an_answer(stored_content, monkeypatch, is_i
     monkeypatch.setattr(file, "data", bytearray(data))
     monkeypatch.setattr(file, "damage", None)
     assert table.try_search(RARE_QUERY, KEY_SPACE, SLICE_WORK) is None
-    with pytest.raises(CorruptDataError):
-        table.freeze_view().search(RARE_QUERY, KEY_SPACE)
-    assert file.damage
+    assert file.damage and file not in table.list_files()
+    assert count_hits(table.freeze_view().search(RARE_QUERY, KEY_SPACE)) == 10
+
+
+def test_index_is_built_and_kept_only_within_the_spare_space(stored_content):
+    segment_file, index_file = stored_content.files
+    byte_count = index_file.ref.byte_count
+    table = DescriptorTable.open(MANIFEST, Content(stored_content.chunks, [segment_file]))
+    sizes = table.estimate_sizes()
+
+    def list_files_after_search(max_bytes):
+        table.limit_indexes(max_bytes)
+        assert count_hits(table.freeze_view(RecordingStore()).search(RARE_QUERY, KEY_SPACE)) == 10
+        assert table.estimate_sizes() == sizes
+        return [file.ref for file in table.list_files()]
+
+    assert list_files_after_search(byte_count // 2) == [segment_file.ref]
+    assert not table.find_unindexed_segment(must_be_large=True)  # No build repeats in vain.
+    assert list_files_after_search(byte_count) == [segment_file.ref, index_file.ref]
+    assert list_files_after_search(byte_count - 1) == [segment_file.ref]
+    assert not table.find_unindexed_segment(must_be_large=True)
 
 
 def test_index_of_another_version_is_built_again(stored_content, monkeypatch):
@@ -145,8 +164,8 @@ def test_cancelled_search_builds_no_further_index(monkeypatch):
     table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
     table_view = table.freeze_view()
 
-    def build_and_cancel(*arguments):
-        field_index.ensure_index(*arguments)
+    def build_and_cancel(*arguments, **options):
+        field_index.ensure_index(*arguments, **options)
         table_view.is_cancelled = True
 
     monkeypatch.setattr(view, "ensure_index", build_and_cancel)

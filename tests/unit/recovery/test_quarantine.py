@@ -68,7 +68,7 @@ async def delete_copy(ring):
     disk = mock.AsyncMock(**{"list_quarantined.return_value": list(copies)})
     context = mock.Mock(disk=disk)
     context.endpoint.call = mock.AsyncMock(side_effect=lambda peer, *_: replies.get(peer.name))
-    records = [SimpleNamespace(members=CONFIGURATION.members)]
+    records = [SimpleNamespace(members=CONFIGURATION.members, interval=LOW)]
     range_map = SimpleNamespace(gaps=[], get_record=lambda _: None, get_records=lambda *_: records)
     store = QuarantineStore(disk)
     store.origins = {ring.copies[-1].member.identity: ring.origin} if ring.origin else {}
@@ -202,14 +202,34 @@ async def test_peer_with_space_deletes_only_retained_and_excess_copies(
 
 
 @pytest.mark.parametrize(
-    ("leaderless_ids", "are_owners_confirmed", "expected"),
-    [((), True, True), ((2,), True, False), ((), False, False)],
+    ("change", "are_owners_confirmed", "expected"),
+    [
+        pytest.param({}, True, True, id="commit on 3 disks"),
+        pytest.param({"leaderless_ids": {2}}, True, False, id="leaderless range"),
+        pytest.param({"lacks_space": False}, False, False, id="no commit"),
+        pytest.param({}, False, True, id="this peer must become the third copy"),
+        pytest.param({"reports": [build_leader(2)]}, False, False, id="one other copy"),
+        pytest.param(
+            {"reports": [build_leader(2), build_report("b", 2, (0, 0))]},
+            False,
+            False,
+            id="the second copy is empty",
+        ),
+        pytest.param(
+            {"reports": [build_report(name, 2) for name in "ab"]}, False, False, id="no leader"
+        ),
+        pytest.param(
+            {"reports": [build_leader(2, HIGH), build_report("b", 2)]},
+            False,
+            False,
+            id="the keys have moved",
+        ),
+    ],
 )
 async def test_corrupt_copy_is_deleted_only_in_a_healthy_ring(
-    ring, monkeypatch, leaderless_ids, are_owners_confirmed, expected
+    ring, monkeypatch, change, are_owners_confirmed, expected
 ):
-    ring.copies = [None]
-    ring.leaderless_ids.update(leaderless_ids)
+    vars(ring).update(change, copies=[None])
     confirm_owners = mock.AsyncMock(return_value=are_owners_confirmed)
     monkeypatch.setattr(quarantine, "confirm_owners", confirm_owners)
     assert bool(await delete_copy(ring)) == expected

@@ -10,7 +10,7 @@ from topicring.recovery.service import RecoveryService, _confirm_leadership
 
 
 async def test_takeover_that_the_state_machine_rejects_fails():
-    service = RecoveryService(mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock())
+    service = RecoveryService(*(mock.Mock() for _ in range(5)))
     replica = mock.Mock(propose=mock.AsyncMock(return_value=False))
     with pytest.raises(UnavailableError, match="another handoff"):
         await service._extend_group(replica, mock.Mock())
@@ -18,7 +18,7 @@ async def test_takeover_that_the_state_machine_rejects_fails():
 
 async def test_takeover_is_not_committed_in_a_group_that_the_peer_has_joined_since():
     service = RecoveryService(
-        mock.Mock(), mock.Mock(), mock.Mock(current=mock.AsyncMock()), mock.Mock()
+        mock.Mock(), mock.Mock(), mock.Mock(current=mock.AsyncMock()), mock.Mock(), mock.Mock()
     )
     replica = mock.Mock(propose=mock.AsyncMock(side_effect=UnavailableError("closed")))
     with pytest.raises(UnavailableError, match="closed"):

@@ -74,6 +74,14 @@ async def test_checkpoint_writes_only_what_is_new(disk, file_system, kind):
     assert await count_mebibytes(disk) == [1, 1, 0]
 
 
+async def test_checkpoint_without_links_holds_only_one_file_twice(disk, file_system):
+    file_system.has_links, file_system.capacity_bytes = False, 16 * MEBIBYTE
+    await create_replica(disk)
+    files = [create_large_file(disk.files, number) for number in range(10)]
+    await disk.save_snapshot(build_snapshot(5, files=files), keep_later_entries=True)
+    assert [file.read_at(0, 1)[0] for file in (await disk.load()).snapshot.files] == [*range(10)]
+
+
 async def test_retained_copy_shares_its_files_and_outlives_the_replica(disk):
     files = [create_large_file(disk.files, 1)]
     await disk.create(IDENTITY, HardState(1), build_snapshot(1, files=files))

@@ -41,7 +41,8 @@ class EntrySource:
         spare_bytes = min(int(_SPARE_LOG_SHARE * size.snapshot_bytes), _MAX_SPARE_LOG_BYTES)
         followers = leader.tracker.followers.values() if leader else ()
         needed_index = min((follower.synced_index for follower in followers), default=None)
-        max_bytes = min(size.snapshot_bytes, space.count_spare_bytes(size) // 2)
+        unused_bytes = space.count_spare_bytes(size) - space.optional_bytes
+        max_bytes = min(size.snapshot_bytes, unused_bytes // 2)
         self._disk.limit_old_logs(min(spare_bytes, max_bytes), max_bytes, needed_index)
 
     def has_entries(self, first_index: int) -> bool:

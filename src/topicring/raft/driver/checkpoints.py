@@ -47,7 +47,8 @@ class CheckpointSchedule:
     def record_space(self, space: DiskSpace | None) -> bool:
         """Return whether the reserve is in use. None stands for a measurement to ignore."""
         min_freed_bytes = math.inf
-        if space is not None and space.count_spare_bytes(self._applier.machine.estimate_size()) < 0:
+        estimate_size = self._applier.machine.estimate_size
+        if space is not None and space.count_spare_bytes(estimate_size()) < space.optional_bytes:
             min_freed_bytes = _MIN_FREED_MARGIN_SHARE * space.margin_bytes
         if min(min_freed_bytes, self._min_freed_bytes) < math.inf:
             self._next_size_check = -math.inf

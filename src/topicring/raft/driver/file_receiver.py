@@ -74,7 +74,7 @@ class FileReceiver:
                     fetches.append((part_request, fetch))
                 part_request, fetch = fetches.popleft()
                 parts = await fetch
-                get_size = zstandard.frame_content_size if part_request.is_compressed else len
+                get_size = _read_content_size if part_request.is_compressed else len
                 byte_counts = [count for _, _, count in part_request.spans]
                 if list(map(get_size, parts)) != byte_counts:
                     raise CorruptDataError(f"{fetcher.source.name} sent other spans than requested")
@@ -105,13 +105,27 @@ class FileReceiver:
             if offset and ref not in self._writers:
                 return  # An earlier write has failed.
             writer = self._writers.pop(ref)[0] if offset else store.create_file()
-            writer.write(zstandard.decompress(part) if request.is_compressed else part)
+            writer.write(_decompress_part(part) if request.is_compressed else part)
             if offset + byte_count < ref.byte_count:
                 self._writers[ref] = writer, offset + byte_count
             elif (file := writer.finish()).ref == ref:
                 self._files[ref] = file
             else:
                 raise CorruptDataError(f"the received file {ref.name} fails its checksum")
+
+
+def _read_content_size(part: bytes) -> int:
+    try:
+        return zstandard.frame_content_size(part)
+    except zstandard.ZstdError:
+        return -1
+
+
+def _decompress_part(part: bytes) -> bytes:
+    try:
+        return zstandard.decompress(part)
+    except zstandard.ZstdError as error:
+        raise CorruptDataError(f"a received part of a file is invalid: {error}") from None
 
 
 def _abandon_future(future: asyncio.Future[Any]) -> None:

@@ -1,6 +1,7 @@
 """The jobs that change or check the snapshot on disk: checkpoints, copies, scrubs and repairs."""
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable
@@ -29,6 +30,8 @@ _SCRUB_PERIOD = 60.0
 # A scrub reads the larger of this and the share that completes a pass in 6 hours.
 _MIN_SCRUB_BYTES = 8 << 20
 _SCRUB_SHARE = _SCRUB_PERIOD / (6 * 3600)
+# A start begins a new pass. This one takes 30 minutes, so that frequent restarts hide no file.
+_FIRST_PASS_SCRUB_COUNT = 30
 _DAMAGE_CHECK_PERIOD = 1.0
 _REPAIR_RETRY_DELAY = 20.0
 _REPAIR_APPLY_TIMEOUT = 10.0
@@ -68,6 +71,7 @@ class SnapshotManager:
         self._messenger = messenger
         self._space = DiskSpace(0, 0)
         self._scrubbed_at = runtime.get_time()
+        self._scrub_count = 0
         self._next_damage_check = self._next_repair_time = -math.inf
         self._has_damage = False
         self._started_count = self._finished_count = self._requested_count = 0  # Of checkpoints.
@@ -140,7 +144,10 @@ class SnapshotManager:
         """Queries read few of the stored blocks, and only a restart reads the log."""
         if self._writer.corruption:
             raise self._writer.corruption
-        max_bytes = max(_MIN_SCRUB_BYTES, int(_SCRUB_SHARE * self._space.replica_bytes))
+        self._scrub_count += 1
+        is_first_pass = self._scrub_count <= _FIRST_PASS_SCRUB_COUNT
+        share = 1 / _FIRST_PASS_SCRUB_COUNT if is_first_pass else _SCRUB_SHARE
+        max_bytes = max(_MIN_SCRUB_BYTES, math.ceil(share * self._space.replica_bytes))
         await self._disk.verify_replica(max_bytes)
         self._scrubbed_at = self._runtime.get_time()
 
@@ -197,19 +204,22 @@ class SnapshotManager:
     async def _repair_files(self) -> None:
         """The damaged files stay until their replacements are stored."""
         self._has_damage = False
-        used_refs = {file.ref for file in self._applier.machine.list_files()}
-        if any(file.ref not in used_refs for file in self._disk.list_damaged_files()):
+        # A file that was written again has the digest of the damaged one, but is another object.
+        used_files = set(self._applier.machine.list_files())
+        if not used_files.issuperset(self._disk.list_damaged_files()):
             await self._save_checkpoint()
         for file in self._disk.list_damaged_files():
             logger.error("repairing the stored file %s: %s", file.ref.name, file.damage)
-            await self._disk.repair_file(file, None)
-            if file.damage and (replacement := await self.downloader.fetch_file(file.ref)):
-                await self._disk.repair_file(file, replacement)
+            with contextlib.suppress(DiskFullError):  # The warning below names the space.
+                await self._disk.repair_file(file, None)
+                if file.damage and (replacement := await self.downloader.fetch_file(file.ref)):
+                    await self._disk.repair_file(file, replacement)
         if not self._disk.list_damaged_files():
             self.repair_warning.clear()
             return
         if not await self.repair_state():
-            await self._replace_checkpoint()
+            with contextlib.suppress(DiskFullError):
+                await self._replace_checkpoint()
             self.repair_warning.set(
                 "a stored file is damaged, and no other member has supplied a copy yet; keep the "
                 "peer running, and check the other members and the space under --data-dir"

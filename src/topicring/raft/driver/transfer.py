@@ -101,6 +101,7 @@ class _Transfer:
 
     def list_files(self, store: FileStore) -> FileListing:
         chunks, files = self.captured.capture.persist(store)
+        files = [file for file in files if not file.is_optional]  # The receiver may lack the space.
         if damaged := next((file for file in files if file.damage), None):
             raise UnavailableError(f"the file {damaged.ref.name} of this member is damaged")
         chunk_file = write_file(MemoryFileStore(), encode_chunks(CHUNKS_LABEL, chunks))

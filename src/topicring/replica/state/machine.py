@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
+from topicring.index.capture import SharedSegments
 from topicring.index.compression import load_dictionary
 from topicring.model.manifest import Manifest
 from topicring.protocol.commands import (
@@ -39,6 +40,7 @@ class RangeMachine:
         self, manifest: Manifest, directory: Directory, on_command: Callable[[DecodedCommand], None]
     ) -> None:
         self.state = RangeState(manifest)
+        self.shared_segments: SharedSegments = {}  # For `open_state`, until a state is installed.
         # Appended but unapplied, by log index. Any of them may already be acknowledged.
         self.pending: dict[int, DecodedCommand] = {}
         self.pending_commands: PendingCommands | None = None  # Cached by `list_pending`.
@@ -160,10 +162,12 @@ class RangeMachine:
         return RangeCapture(state or self.state)
 
     def open_state(self, content: Content, store: FileStore) -> RangeState:
-        return open_state(self._manifest, content, store)
+        return open_state(self._manifest, content, store, shared=self.shared_segments)
 
     def install_state(self, state: RangeState) -> None:
+        state.table.index_budget = self.state.table.index_budget
         self.state = state
+        self.shared_segments = {}
         self.pending.clear()
         self.pending_commands = None
         self.unacknowledged = {state.last_write_index: None}

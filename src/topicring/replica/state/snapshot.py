@@ -6,12 +6,12 @@ a checkpoint, the history's chunks and files come first, and then the table's.
 
 import copy
 import itertools
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 
 from topicring.curve.interval import Interval
-from topicring.index.capture import TableCapture
+from topicring.index.capture import SharedSegments, TableCapture, map_segment_files
 from topicring.index.compression import load_dictionary
 from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest
@@ -21,7 +21,7 @@ from topicring.protocol.steps import Incoming, Outgoing
 from topicring.replica.state.history import RequestHistory
 from topicring.replica.state.range_state import RangeState
 from topicring.storage.errors import DiskFailedError
-from topicring.storage.files import Content, FileStore
+from topicring.storage.files import Content, FileStore, StoredFile
 
 _HISTORY_CHUNK_BYTES = 1 << 20
 _MAX_BUFFERED_BYTES = 64 << 20
@@ -74,6 +74,10 @@ class RangeCapture:
         )
         return Content([header, *chunks, *table.chunks], [*history.files, *table.files])
 
+    def get_shared_segments(self) -> SharedSegments:
+        """Return the segments that `persist` has given a file."""
+        return map_segment_files(span.segment for span in self._table.spans)
+
     def export_chunks(self) -> Iterator[bytes]:
         yield msgspec.msgpack.encode(self._header)
         for records in group_records(self._history.export_records(), _HISTORY_CHUNK_BYTES):
@@ -86,11 +90,20 @@ def read_ownership(manifest: Manifest, chunks: Iterable[bytes]) -> RangeState:
     return _read_header(manifest, iter(chunks))[0]
 
 
-def count_record_files(chunks: Iterable[bytes]) -> int:
-    """Return how many of a checkpoint's first files hold deduplication records."""
-    first = next(iter(chunks), None)
+def split_content(content: Content) -> tuple[Content, Content] | None:
+    """Return the history's and the table's part of a checkpoint; None for a stream. It blocks."""
+    chunks = iter(content.chunks)
+    first = next(chunks, None)
     counts = msgspec.msgpack.decode(first, type=_Header).history_counts if first else None
-    return counts[1] if counts else 0
+    return _split_parts(chunks, content.files, *counts) if counts else None
+
+
+def list_segment_files(content: Content) -> Sequence[StoredFile]:
+    """Return the files of a checkpoint that hold rows. It blocks."""
+    if (parts := split_content(content)) is None:
+        return ()
+    _, table = parts
+    return table.files[: len(list(table.chunks))]
 
 
 def open_state(
@@ -98,11 +111,14 @@ def open_state(
     content: Content,
     store: FileStore | None,
     lost_requests: set[bytes] | None = None,
+    *,
+    shared: SharedSegments | None = None,
+    has_rows: bool = True,
 ) -> RangeState:
     """Return the state of a checkpoint or a stream. It blocks, and raises `CorruptDataError`.
 
     The payloads of a stream go to `store` as they are read, or else stay in memory.
-    `RequestHistory.open` describes `lost_requests`.
+    `RequestHistory.open` describes `lost_requests`. Unless it `has_rows`, the table stays empty.
     """
     chunks = iter(content.chunks)
     state, header = _read_header(manifest, chunks)
@@ -111,14 +127,14 @@ def open_state(
     if header.history_counts is None:
         while state.history.request_count < header.request_count:
             _import_records(state, next(chunks, b""))
-        state.table = DescriptorTable.from_batches(manifest, chunks, store)
+        if has_rows:
+            state.table = DescriptorTable.from_batches(manifest, chunks, store)
     else:
-        chunk_count, file_count = header.history_counts
-        history_chunks = list(itertools.islice(chunks, chunk_count))
-        history_content = Content(history_chunks, content.files[:file_count])
+        history_content, table_content = _split_parts(chunks, content.files, *header.history_counts)
         state.history = RequestHistory.open(history_content, lost_requests)
         _restore_floors(state, header)
-        state.table = DescriptorTable.open(manifest, Content(chunks, content.files[file_count:]))
+        if has_rows:
+            state.table = DescriptorTable.open(manifest, table_content, shared)
     return state
 
 
@@ -173,6 +189,13 @@ def _read_header(manifest: Manifest, chunks: Iterator[bytes]) -> tuple[RangeStat
     state.dictionary = load_dictionary(*header.dictionary) if header.dictionary else None
     _restore_floors(state, header)
     return state, header
+
+
+def _split_parts(
+    chunks: Iterator[bytes], files: Sequence[StoredFile], chunk_count: int, file_count: int
+) -> tuple[Content, Content]:
+    history_chunks = list(itertools.islice(chunks, chunk_count))
+    return Content(history_chunks, files[:file_count]), Content(chunks, files[file_count:])
 
 
 def _restore_floors(state: RangeState, header: _Header) -> None:
