@@ -13,7 +13,6 @@ from tests.support.simulation.resources import wait_for_free_reserves
 logger = logging.getLogger(__name__)
 
 SYNC_DELAY = 8.0  # Until every member has synced all entries.
-_OPERATOR_DELAY = 60.0  # Until an operator acts on the warning of a peer that is not ready.
 
 
 async def run_recovery_fault(exchange, workload):
@@ -43,9 +42,6 @@ async def run_recovery_fault(exchange, workload):
     exchange.fabric.remove_partition(partition)
     await asyncio.sleep(5)
     await workload.stop()
-    if exchange.losing_group_ids and exchange.scenario.has_resource_limits:
-        await asyncio.sleep(_OPERATOR_DELAY)
-        _move_kept_copies([node for node in exchange.nodes.values() if not node.is_ready])
     await exchange.wait_until_converged()
     if name == "rival_recoveries" and exchange.scenario.has_resource_limits:
         _move_kept_copies(exchange.nodes.values())

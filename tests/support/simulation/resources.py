@@ -51,7 +51,7 @@ class ResourceLimits:
             await asyncio.sleep(_UPDATE_INTERVAL)
 
     def _count_state_bytes(self):
-        """Only some members of a group may have field indexes, which count as stored bytes."""
+        """The members of a group differ in their segments, and so in their stored bytes."""
         replicas = [node.replica for node in self._exchange.nodes.values() if node.replica]
 
         def count_table_bytes(state):
