@@ -19,7 +19,7 @@ from topicring.fencing.fence import Fence
 from topicring.model.errors import InvalidRequestError, UnavailableError
 from topicring.model.request_id import generate_request_id
 from topicring.raft.core.errors import StateRollbackError
-from topicring.recovery import procedure
+from topicring.recovery import grant_check, procedure
 from topicring.recovery.lost_copies import CHECK_PERIOD
 
 
@@ -241,6 +241,7 @@ def test_a_recovery_by_release_0_4_raises_no_alert(harness, monkeypatch):
 
     build_fence = procedure._build_fence
     monkeypatch.setattr(procedure, "_build_fence", build_old_fence)
+    monkeypatch.setattr(grant_check, "_check_fence_scope", lambda *_: None)  # It had no grants.
 
     @harness.run_test
     async def run_steps():
