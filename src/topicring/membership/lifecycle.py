@@ -505,7 +505,7 @@ class MembershipLifecycle:
         if self._may_have_missed_recovery:
             membership.replica.log.suspend_service()
         if open_state:
-            membership.replica.machine.shared_segments = open_state.table.get_shared_segments()
+            membership.replica.machine.shared_segments = open_state.get_shared_segments()
         attempt_count, self._read_failure_count = self._read_failure_count + 1, 0
         try:
             await membership.replica.start()

@@ -169,7 +169,7 @@ class CopyReader:
             content = Content(stored.snapshot.chunks, stored.snapshot.files)
             commands = list_commands(stored, manifest)
             acknowledged_index = stored.hard_state.acknowledged_index
-            shared = replica.state.table.get_shared_segments() if replica else {}
+            shared = replica.state.get_shared_segments() if replica else {}
             if has_rows and (
                 byte_count := await run_in_worker(lambda: _count_new_bytes(content, shared))
             ):

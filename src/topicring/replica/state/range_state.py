@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_SPACE, Interval
+from topicring.index.capture import SharedSegments
 from topicring.index.compression import Dictionary
 from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest
@@ -68,6 +69,10 @@ class RangeState:
         if progress is None or (self.outgoing and self.outgoing.phase is SourcePhase.COPYING):
             return self.interval
         return remove_edge(self.interval, progress.handoff.interval)
+
+    def get_shared_segments(self) -> SharedSegments:
+        """Return what another state with the same files need not load again."""
+        return self.table.get_shared_segments()
 
     def delete_rows_outside(self, interval: Interval) -> None:
         """Only for a state that no log replicates, such as a recovery's copy."""
