@@ -60,7 +60,7 @@ The machine was shared. Times are CPU in the consensus harness, for all 5 voters
 | A routine write of 500 bytes | 315 µs (297 to 316) | 308 µs (292 to 323) |
 | A write of 1 MiB | 732 µs (722 to 742) | 689 µs (668 to 721) |
 | Its short append, and the ack | 515 and 15 bytes | 542 and 24 |
-| A heartbeat, and the status | 76 and 89 bytes | 86 and 102 |
+| A heartbeat, and the status | 76 and 89 bytes | 86 and 103 |
 | An entry on disk | | 18 bytes more |
 | Drawing an id | 0.3 µs | 2.5 µs |
 

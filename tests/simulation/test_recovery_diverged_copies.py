@@ -70,6 +70,19 @@ def test_recovery_prefers_a_diverged_copy_to_a_later_term_without_writes(harness
         assert get_keys(harness.get_groups()[0][0]) == expected_keys, "open bug"
 
 
+def test_recovery_election_without_an_acknowledged_write_does_not_block_recover(harness):
+    @harness.run_test
+    async def run_steps():
+        resumed, paused, expected_keys = await roll_back_majority(harness)
+        for node in resumed:
+            node.reboot()
+        await harness.wait_until(lambda: all(node.replica for node in resumed))
+        survivor = await stop_both_histories(harness, resumed, paused)
+        await harness.recover_ranges(survivor)
+        await harness.wait_until(lambda: all(node.is_ready for node in (survivor, *paused)))
+        assert get_keys(harness.get_groups()[0][0]) == expected_keys
+
+
 def test_recovery_prefers_members_whose_longer_logs_have_stopped_each_leader(harness):
     @harness.run_test
     async def run_steps():

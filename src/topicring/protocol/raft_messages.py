@@ -36,6 +36,7 @@ class RequiredEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     term: int
     digest: int
     recovery_id: int  # Of the last recovery in the follower's log, or 0.
+    is_acknowledged: bool = False
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -281,7 +281,13 @@ class Follower:
         index = log.last_index if log.last_term == self._local.term else self.get_committed_index()
         recoveries = log.configuration.settings.recoveries
         recovery_id = recoveries[-1].id if recoveries else 0
-        return RequiredEntry(index, log.get_term(index), log.get_digest(index), recovery_id)
+        return RequiredEntry(
+            index,
+            log.get_term(index),
+            log.get_digest(index),
+            recovery_id,
+            index <= self._local.acknowledged_index,
+        )
 
     def _follow_clock(self, append: Append, now: float) -> bool:
         """Return whether the group clock then matches the leader's. Raises `IdExpiredError`."""

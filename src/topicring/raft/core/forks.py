@@ -141,7 +141,7 @@ class ForkGuard:
                 if index >= (fork_index or math.inf):
                     raise ForkLostError(index, other)
             elif index <= local.acknowledged_index:
-                return False
+                return True  # The follower takes nothing from it, and its status ends that leader.
             elif index <= log.commit_index:
                 raise ForkLostError(index, other)
         return True

@@ -305,8 +305,8 @@ def lacks_required_entry(log: EntryLog, entry: RequiredEntry) -> bool:
         return False  # The logs have forked, and may each have had a leader of one term.
     if log.has_other_digest(entry.index, entry.term, entry.digest):
         return True
-    # A later recovery may have started from a log without a committed entry.
-    return len(earlier_ids) == len(recoveries) and (
+    # A later recovery may have started from a log without a committed entry that is on 2 disks.
+    return (entry.is_acknowledged or len(earlier_ids) == len(recoveries)) and (
         entry.index > log.last_index or log.has_other_term(entry.index, entry.term)
     )
 
