@@ -109,6 +109,8 @@ class _CkanCatalog:
     A page starts at the last id of the previous one, which is the fragment of its URL. If deletions
     have shifted the records, it is requested again at a lower offset. So a record that exists
     during the whole listing is in it, whatever else changes.
+
+    That holds only if no page omits a record. So all pages but the last must have one length.
     """
 
     def __init__(self, url: str, downloader: Downloader, builder: RecordBuilder) -> None:
@@ -124,6 +126,8 @@ class _CkanCatalog:
         parameters = parse_qsl(parts.query)
         self._filters = [item for item in parameters if item[0] not in ("rows", "start", "sort")]
         self._page_size = dict(parameters).get("rows", CKAN_PAGE_SIZE)
+        self._page_lengths: set[int] = set()  # Of the responses that do not reach the total.
+        self._max_page_length = 0
         self.first_url = self._format_page_url(0)
         latest_url = self._format_url("metadata_modified desc", 1, 0)
         packages, total = self._search_packages(latest_url)
@@ -135,6 +139,8 @@ class _CkanCatalog:
         for _ in range(_MAX_SEARCH_COUNT):
             packages, total = self._search_packages(self._format_page_url(start := next_start))
             ids, stop = _list_sorted_ids(packages), start + len(packages)
+            self._page_lengths.update([len(packages)] if stop < total else ())
+            self._max_page_length = max(self._max_page_length, len(packages))
             is_continuous = bool(ids) and (not start or ids[0] <= last_id)
             if last_id and start and not is_continuous and (ids or start >= total):
                 next_start, step = max(0, min(start, total) - step), 2 * step
@@ -145,6 +151,7 @@ class _CkanCatalog:
         next_url = self._format_page_url(stop) if packages and stop < total else None
         if next_url and len(ids) > 1 and is_continuous:
             next_url = f"{self._format_page_url(stop - 1)}#{quote(ids[-1])}"
+        is_continuous &= self._page_lengths <= {self._max_page_length}
         packages = packages[bisect.bisect(ids, last_id) :]
         page = read_packages(packages, total, self._site_url, self._builder)
         return page._replace(next_url=next_url, is_continuous=is_continuous)

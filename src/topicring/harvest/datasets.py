@@ -69,12 +69,18 @@ class Record(NamedTuple):
     omitted_geometry: str | None = None
     is_listed: bool = True  # It counts toward the catalog's total, as a series or a part may not.
     is_reference: bool = False  # It only names a dataset, which another entry may describe.
-    alias: str | None = None  # Is the source instead, if the dataset is already published under it.
+    alias: str | None = None  # Replaces a source that is shared, or if only it is published.
     title_hash: int | None = None
+    iri_hash: int | None = None  # Of the `@id` in data.json, which need not be the source.
+    is_named_by_iri: bool = False
 
     def add_alias(self, alias: str) -> "Record":
-        """A text that cannot be stored is no published source."""
-        return self._replace(alias=alias) if alias.isprintable() else self
+        """Ignore an `alias` that cannot be a source."""
+        try:
+            validate_source(alias)
+        except InvalidRequestError:
+            return self
+        return self if is_placeholder(alias) else self._replace(alias=alias)
 
 
 class Page(NamedTuple):
@@ -108,6 +114,9 @@ class RecordBuilder:
             return untagged
         (negative_length, _), tag = min((_rank_tag(tag, self.language), tag) for tag in by_tag)
         return by_tag[tag] + untagged if negative_length else untagged + by_tag[tag]
+
+    def is_requested_language(self, tag: str) -> bool:
+        return bool(_rank_tag(tag, self.language)[0])
 
     def build_record(
         self,

@@ -14,7 +14,13 @@ from xml.parsers import expat
 from topicring.files.formats import InvalidFileError
 from topicring.files.signatures import GZIP_SIGNATURE
 from topicring.harvest.datasets import Page, RecordBuilder
-from topicring.harvest.json_catalogs import CATALOG_KEYS, list_values, read_data_json, read_packages
+from topicring.harvest.json_catalogs import (
+    CATALOG_KEYS,
+    find_page_link,
+    list_values,
+    read_data_json,
+    read_packages,
+)
 from topicring.harvest.vocabulary import NAMESPACES
 from topicring.model.errors import InvalidRequestError
 
@@ -109,7 +115,19 @@ def _parse_json(document: Any, url: str | None, builder: RecordBuilder) -> Page:
         _prepare_json_ld(document)
     except RecursionError as error:
         raise InvalidFileError(f"it is not valid JSON-LD: {error}") from None
-    return _parse_rdf(document, "jsonld", url, builder)
+    defect = find_page_link([_select_undefined_fields(document)])
+    page = _parse_rdf(document, "jsonld", url, builder)
+    return page._replace(defect=page.defect or (None if page.next_url else defect))
+
+
+def _select_undefined_fields(document: Any) -> dict[str, Any]:
+    """Return the top-level fields that the JSON-LD parser drops, because no context has them."""
+    if not isinstance(document, dict):
+        return {}
+    contexts = [item for item in document.get("@context", ()) if isinstance(item, dict)]
+    terms = {term for context in contexts for term in context}
+    keys = () if "@vocab" in terms else document.keys() - terms
+    return {key: document[key] for key in keys if not re.search("^@|:", key)}
 
 
 def _has_catalog_list(document: dict[str, Any]) -> bool:

@@ -1,14 +1,21 @@
 """The catalogs in plain JSON: data.json (DCAT-US 1.0 to 3.0), and CKAN's `package_search`."""
 
+import contextlib
+import json
 import re
 import reprlib
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 from urllib.parse import quote
 
-from topicring.harvest.datasets import Dataset, Page, Record, RecordBuilder
+from topicring.harvest.datasets import Dataset, Page, Record, RecordBuilder, hash_text
 from topicring.harvest.dates import Period, split_interval
-from topicring.harvest.vocabulary import describe_page_link, is_page_link
+from topicring.harvest.vocabulary import (
+    describe_page_link,
+    describe_sub_catalog,
+    is_page_link,
+    is_relation_key,
+)
 
 CATALOG_KEYS = "dataset", "datasetSeries", "service", "catalog"  # Each can lead to datasets.
 
@@ -17,6 +24,8 @@ _TEXT_KEYS = frozenset(("title", "description", "keyword", "notes", "tags", "iss
 _IDENTIFIER_KEYS = frozenset(("identifier", "@id", "id"))
 _LICENCE_KEYS = "@id", "url", "accessURL", "title", "name"
 _LANGUAGE_TAG_PATTERN = re.compile(r"@none|[A-Za-z]{2,3}([-_@][A-Za-z0-9]{1,8})*")
+# As a key of an organization, `id` is hardly ever Indonesian, and `url` is no language.
+_NAME_TAG_PATTERN = re.compile(r"@value|@none|(?!id\Z)[A-Za-z]{2}([-_@].+)?")
 _TOTAL_PATTERN = re.compile(r"(\w+:)?(count|total_?(items|count|results|records)?)", re.IGNORECASE)
 
 
@@ -44,16 +53,28 @@ class _Entry:
                 return texts
         return []
 
+    def read_translations(self, key: str, plain_texts: list[str]) -> list[str]:
+        """Return the texts at `key` in the requested language, else `plain_texts`, else any."""
+        value = _decode_translations(self.fields.get(key))
+        pairs = [
+            (tag, text) for tag, text in _list_tagged_values(value) if tag and isinstance(text, str)
+        ]
+        requested = [pair for pair in pairs if self._builder.is_requested_language(pair[0])]
+        select_language = self._builder.select_language
+        return select_language(requested) or plain_texts or select_language(pairs)
+
     def read_member_texts(self, key: str, *member_keys: str) -> list[str]:
         """Return `read_texts` of each object at `key`."""
-        return self._read_members(key, lambda member: member.read_texts(*member_keys))
+        return self.read_members(key, lambda member: member.read_texts(*member_keys))
 
     def read_names(self, key: str, *member_keys: str) -> list[str]:
         """Each value at `key` is an object with some of `member_keys`, or only its name."""
         names, texts = [], []
         for value in list_values(self.fields.get(key)):
             is_object = isinstance(value, dict) and not (
-                value.keys().isdisjoint(member_keys) and _is_text_object(value)
+                value.keys().isdisjoint(member_keys)
+                and _is_text_object(value)
+                and any(map(_NAME_TAG_PATTERN.fullmatch, value))
             )
             if is_object:
                 names += _Entry({key: value}, self._builder).read_member_texts(key, *member_keys)
@@ -63,13 +84,13 @@ class _Entry:
 
     def read_member_names(self, key: str, member_key: str, *name_keys: str) -> list[str]:
         """Return `read_names` of each object at `key`."""
-        return self._read_members(key, lambda member: member.read_names(member_key, *name_keys))
+        return self.read_members(key, lambda member: member.read_names(member_key, *name_keys))
 
     def read_times(self, *keys: str) -> list[str]:
         """Return the first value as text, because a year may be a number."""
         return [_format_time(self.fields[key]) for key in keys if self.fields.get(key)][:1]
 
-    def _read_members(self, key: str, read_member: Callable[["_Entry"], list[str]]) -> list[str]:
+    def read_members(self, key: str, read_member: Callable[["_Entry"], list[str]]) -> list[str]:
         members = (_Entry(value, self._builder) for value in list_values(self.fields.get(key)))
         try:
             return [text for member in members for text in read_member(member)]
@@ -80,20 +101,30 @@ class _Entry:
 def read_data_json(document: dict[str, Any], builder: RecordBuilder) -> Page:
     catalogs, defect = [document], None
     for catalog in catalogs:  # It grows by the sub-catalogs.
-        for child in list_values(catalog.get("catalog")):
+        for child in (*list_values(catalog.get("catalog")), *_list_catalog_parts(catalog)):
             if isinstance(child, dict) and not child.keys().isdisjoint(CATALOG_KEYS):
                 catalogs.append(child)
             else:
-                defect = f"the sub-catalog {reprlib.repr(child)} does not list its datasets"
-    totals = []
-    for key, value in _list_catalog_fields(catalogs):
-        name = value if key == "rel" and isinstance(value, str) else key
-        if value and is_page_link(name):
-            defect = describe_page_link(name)
-        elif _TOTAL_PATTERN.fullmatch(key) and re.fullmatch("[0-9]{1,18}", str(value)):
-            totals.append(int(value))
+                defect = describe_sub_catalog(reprlib.repr(child))
+    defect = find_page_link(catalogs) or defect
+    totals = [
+        int(value)
+        for key, value in _list_catalog_fields(catalogs)
+        if _TOTAL_PATTERN.fullmatch(key) and re.fullmatch("[0-9]{1,18}", str(value))
+    ]
     records = (record for catalog in catalogs for record in _read_catalog(catalog, builder))
     return Page(records, max(totals, default=None), None, _list_mentions(document), defect)
+
+
+def find_page_link(catalogs: list[dict[str, Any]]) -> str | None:
+    """Describe a link to an adjacent page that belongs to no entry."""
+    for key, value in _list_catalog_fields(catalogs):
+        names = [key] if value else []
+        if is_relation_key(key):
+            names += " ".join(item for item in list_values(value) if isinstance(item, str)).split()
+        if name := next(filter(is_page_link, names), None):
+            return describe_page_link(name)
+    return None
 
 
 def read_packages(packages: list[Any], total: int, site_url: str, builder: RecordBuilder) -> Page:
@@ -122,6 +153,19 @@ def read_packages(packages: list[Any], total: int, site_url: str, builder: Recor
 def list_values(value: object) -> list[Any]:
     values = value if isinstance(value, list) else [value]
     return [item for item in values if item is not None and item != ""]
+
+
+def _list_catalog_parts(catalog: dict[str, Any]) -> Iterator[object]:
+    """Yield each part of `catalog` that is not known to be something other than a catalog."""
+    if not (parts := list_values(catalog.get("hasPart"))):
+        return
+    entries = (item for key in CATALOG_KEYS for item in _list_objects(catalog, key))
+    names = {name for item in entries for name in _read_identifiers(item, *_IDENTIFIER_KEYS)}
+    for part in parts:
+        fields = part if isinstance(part, dict) else {"@id": part}
+        is_entry = not names.isdisjoint(_read_identifiers(fields, *_IDENTIFIER_KEYS))
+        if not is_entry and "Catalog" in str(fields.get("@type", "Catalog")):
+            yield part
 
 
 def _read_catalog(catalog: dict[str, Any], builder: RecordBuilder) -> Iterator[Record]:
@@ -158,6 +202,8 @@ def _read_dataset(fields: object, position: str, builder: RecordBuilder) -> Reco
     notations = _read_identifiers(identifier, "notation", "@value")
     sources = _read_identifiers(fields, "identifier", "@id")
     record = _read_entry(fields, notations + sources, position, builder, _convert_data_json)
+    for iri in _read_identifiers(fields, "@id") if record.source else ():
+        record = record._replace(iri_hash=hash_text(iri), is_named_by_iri=record.source == iri)
     return record.add_alias(sources[0]) if notations and sources else record
 
 
@@ -210,6 +256,8 @@ def _convert_package(entry: _Entry) -> Dataset:
     for extra in _list_objects(entry.fields, "extras"):
         if isinstance(extra.get("key"), str):
             entry.fields.setdefault(extra["key"], extra.get("value"))
+    for key in ("title_translated", "notes_translated"):
+        entry.fields[key] = _decode_translations(entry.fields.get(key))
     periods = [_read_period(entry.fields, "temporal_start", "temporal_end")]
     if not any(periods[0]):
         coverage = list_values(entry.fields.get("temporal_coverage"))
@@ -217,10 +265,13 @@ def _convert_package(entry: _Entry) -> Dataset:
     return Dataset(
         titles=entry.read_texts("title_translated", "title"),
         descriptions=entry.read_texts("notes_translated", "notes"),
-        keywords=entry.read_texts("tags_translated")
-        or entry.read_names("tags", "display_name", "name"),
+        keywords=entry.read_translations(
+            "tags_translated", entry.read_names("tags", "display_name", "name")
+        ),
         urls=entry.read_texts("url"),
-        organizations=entry.read_names("organization", "title_translated", "title", "name"),
+        organizations=entry.read_members("organization", _read_organization)
+        if isinstance(entry.fields.get("organization"), dict)
+        else entry.read_names("organization", "title", "name"),
         licences=entry.read_texts("license_id", "license_url", "license_title"),
         formats=entry.read_member_texts("resources", "format", "mimetype"),
         issued=entry.read_times("issued", "metadata_created"),
@@ -229,6 +280,19 @@ def _convert_package(entry: _Entry) -> Dataset:
         geometries=_read_geometries(entry.fields.get("spatial"))
         or _read_geometries(entry.fields.get("spatial_coverage")),
     )
+
+
+def _read_organization(entry: _Entry) -> list[str]:
+    titles = entry.read_translations("title_translated", entry.read_texts("title"))
+    return titles or entry.read_texts("name")
+
+
+def _decode_translations(value: object) -> object:
+    """An extra of CKAN holds its object as JSON text."""
+    if isinstance(value, str) and value.lstrip().startswith("{"):
+        with contextlib.suppress(ValueError, RecursionError):
+            return json.loads(value)
+    return value
 
 
 def _read_period(value: object, start_key: str, end_key: str) -> Period:

@@ -77,14 +77,18 @@ class _Pass:
     def __init__(self, progress: _Progress) -> None:
         self.progress = progress
         self.listed_sources: set[str] = set()
+        self.listed_hashes: set[int] = set()  # Datasets with one source may differ in their alias.
         self.mentions: list[_Hashes] = []  # Of each page.
         self._entry_hashes: set[int] = set()
 
     def add_records(self, records: Iterable[Record]) -> None:
         for record in records:
-            self._entry_hashes.add(hash((record.source or record.error, record.is_reference)))
+            self._entry_hashes.add(
+                hash((record.source or record.error, record.alias, record.is_reference))
+            )
             if record.source and record.is_listed:
                 self.listed_sources.add(record.source)
+                self.listed_hashes.add(hash((record.source, record.alias)))
 
     def fetch_pages(self, catalog: Catalog) -> Iterator[Page]:
         """Add each page, and yield it. End at one with nothing new, as a loop of links has."""
@@ -113,7 +117,7 @@ class _Pass:
     def find_defect(self) -> str | None:
         progress = self.progress
         total = min(progress.totals, default=0)
-        record_count = len(self.listed_sources) + progress.unidentified_count
+        record_count = len(self.listed_hashes) + progress.unidentified_count
         if len(progress.totals) > 1 and not progress.is_continuous:
             return _CHANGE_DEFECT
         if record_count < total:
@@ -167,6 +171,7 @@ class Listing:
 
         `list_sources` returns the published sources, which only a record with an alias needs.
         """
+        self._remove_nested_duplicates()
         self._apply_aliases(list_sources)
         rows = self._database.execute("SELECT * FROM entries ORDER BY source, rowid")
         for source, group in itertools.groupby(map(Record._make, rows), lambda row: row.source):
@@ -220,19 +225,44 @@ class Listing:
             on_progress("Confirming", len(second.listed_sources), page.total)
         self._add_mentions(second)
         is_continuous = first.progress.is_continuous and second.progress.is_continuous
-        is_same = second.listed_sources == first.listed_sources
+        is_same = second.listed_hashes == first.listed_hashes
         self.defect = second.find_defect() if is_same or is_continuous else _CHANGE_DEFECT
 
+    def _remove_nested_duplicates(self) -> None:
+        """Remove each nested entry whose dataset another entry describes under another source.
+
+        The two share an `@id`, which only one has as its source. That of a listed entry prevails,
+        and otherwise the identifier.
+        """
+        with self._database:
+            self._database.execute(
+                "DELETE FROM entries WHERE NOT is_listed AND CASE WHEN is_named_by_iri "
+                "THEN iri_hash IN (SELECT iri_hash FROM entries "
+                "WHERE NOT is_named_by_iri AND NOT is_reference) "
+                "ELSE iri_hash IN (SELECT iri_hash FROM entries "
+                "WHERE is_named_by_iri AND is_listed) END"
+            )
+
     def _apply_aliases(self, list_sources: Callable[[], set[str]]) -> None:
-        """Rename each record that is published only under its alias, unless it shares that."""
+        """Rename each record that shares its source, or is published only under its alias.
+
+        A record that shares its alias keeps its source.
+        """
         pairs = self._database.execute(
             "SELECT min(source), alias FROM entries WHERE alias NOT IN "
             "(SELECT source FROM entries WHERE source NOT NULL) "
             "GROUP BY alias HAVING min(source) = max(source)"
         ).fetchall()
+        rows = self._database.execute(
+            "SELECT source FROM entries WHERE is_listed AND alias NOT NULL "
+            "GROUP BY source HAVING min(alias) < max(alias)"
+        )
+        shared_sources = {source for (source,) in rows}
         published = list_sources() if pairs else set()
         renamings = [
-            (name, alias) for name, alias in pairs if alias in published and name not in published
+            (name, alias)
+            for name, alias in pairs
+            if name in shared_sources or (alias in published and name not in published)
         ]
         with self._database:
             self._database.executemany(

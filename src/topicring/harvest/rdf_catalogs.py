@@ -16,7 +16,13 @@ from topicring.harvest.datasets import AMBIGUITY_ERROR, Dataset, Page, Record, R
 from topicring.harvest.dates import Period, split_interval
 from topicring.harvest.geometry import parse_schema_shape
 from topicring.harvest.repair import ERROR_PROPERTY, JsonLdRepair, RdfXmlRepair, encode_json_ld
-from topicring.harvest.vocabulary import abbreviate_iri, describe_page_link, is_page_link
+from topicring.harvest.vocabulary import (
+    abbreviate_iri,
+    describe_page_link,
+    describe_sub_catalog,
+    is_page_link,
+    is_relation_key,
+)
 
 # Resolves the relative IRIs of a file, whose sources must not depend on its path.
 _FILE_BASE = "file:///topicring-harvest/"
@@ -25,11 +31,11 @@ _DATASET_TYPES = {"dcat:Dataset", "dcat:DatasetSeries", "schema:Dataset"}
 _CATALOG_TYPES = {"dcat:Catalog", "schema:DataCatalog"}
 _MEMBERSHIP = "dcat:dataset", "schema:dataset"
 _INCLUSION = "schema:includedInDataCatalog", "schema:includedDataCatalog"
+_CONTENTS = *_MEMBERSHIP, "dcat:record", "dcat:service", "dcat:catalog"
+_PARTS = "dct:hasPart", "schema:hasPart"
+_WHOLES = "dct:isPartOf", "schema:isPartOf"
 # A dataset's series, parts and wholes belong to its publisher, unlike its sources.
-_COMPOSITION = (
-    *("dcat:inSeries", "dcat:seriesMember"),
-    *("dct:hasPart", "dct:isPartOf", "schema:hasPart", "schema:isPartOf"),
-)
+_COMPOSITION = "dcat:inSeries", "dcat:seriesMember", *_PARTS, *_WHOLES
 _NEXT_PAGE = "hydra:next", "hydra:nextPage"
 _PREVIOUS_PAGE = "hydra:previous", "hydra:previousPage"
 _IDENTIFIER = "dct:identifier", "schema:identifier"
@@ -37,6 +43,8 @@ _LANDING_PAGE = "dcat:landingPage", "schema:url"
 _TITLE = "dct:title", "schema:name"
 _DESCRIPTION = "dct:description", "schema:description"
 _LICENCE = "dct:license", "schema:license"
+_PERIOD = "dct:temporal", "schema:temporalCoverage"
+_VALUE = "schema:url", "schema:value", "rdf:value"
 _NAME = "foaf:name", "schema:name", "skos:prefLabel", "rdfs:label", "dct:title"
 _CITATION = frozenset(("rdf:type", "schema:sameAs", *_TITLE, *_IDENTIFIER, *_LANDING_PAGE))
 _TEXTS = frozenset((*_TITLE, *_DESCRIPTION, "dcat:keyword", "schema:keywords"))
@@ -60,10 +68,15 @@ class _Graph:
     def __init__(self, quads: Iterable[pyoxigraph.Quad], builder: RecordBuilder) -> None:
         self._builder = builder
         self._nodes: dict[_Term, dict[str, list[_Term]]] = {}
+        # The indices at which a property's values resume, after another property of their node.
+        self._run_starts: dict[tuple[_Term, str], list[int]] = {}
         for quad in quads:
-            properties = self._nodes.setdefault(_convert_term(quad.subject), {})
-            values = properties.setdefault(abbreviate_iri(quad.predicate.value), [])
-            values.append(_convert_term(quad.object))
+            properties = self._nodes.setdefault(node := _convert_term(quad.subject), {})
+            name = abbreviate_iri(quad.predicate.value)
+            if name in properties and name != next(reversed(properties)):
+                properties[name] = values = properties.pop(name)
+                self._run_starts.setdefault((node, name), []).append(len(values))
+            properties.setdefault(name, []).append(_convert_term(quad.object))
 
     def read_page(self) -> Page:
         datasets = dict.fromkeys(self._find_typed_nodes(_DATASET_TYPES))
@@ -83,13 +96,20 @@ class _Graph:
         for text in totals:
             if not re.fullmatch("[0-9]{1,18}", text):
                 defect, totals = f"the catalog's total {text!r:.80} is no integer", []
+        relations = self._list_page_relations(datasets)
+        previous_links = [name for name in _PREVIOUS_PAGE if self._read_values(self._nodes, name)]
+        previous_links += [name for name in relations if "prev" in name.lower()]
+        if not next_urls and (unread := set(relations) - set(previous_links)):
+            defect = defect or describe_page_link(min(unread))
         return Page(
             self._build_records(datasets, members, errors),
             max(map(int, totals), default=None),
             next(iter(next_urls), None),
             self._list_mentions(),
-            defect or self._find_unread_link(datasets, bool(next_urls)),
-            next((name for name in _PREVIOUS_PAGE if self._read_values(self._nodes, name)), None),
+            defect
+            or self._find_unread_catalog(datasets)
+            or self._find_unread_link(datasets, bool(next_urls)),
+            next(iter(previous_links), None),
             _format_terms(self._find_typed_nodes({"dcat:DataService"})),
         )
 
@@ -133,7 +153,11 @@ class _Graph:
         dataset = self._convert_dataset([node])
         identifiers, aliases = _format_terms([node]), []
         if not identifiers:
-            identifiers = self._read_values([node], *_IDENTIFIER) + dataset.urls
+            terms = self._find_objects([node], *_IDENTIFIER)
+            # The name of an identifier without a value may be that of its scheme, such as DOI.
+            identifiers = (
+                self._resolve_values(terms, _VALUE) + dataset.urls + self._resolve_values(terms)
+            )
             aliases = [] if self._find_objects([node], "dct:identifier") else dataset.urls[:1]
         titles: list[str | None] = [next(iter(dataset.titles), None)]
         if self._is_merged(node):
@@ -149,16 +173,39 @@ class _Graph:
     def _is_merged(self, node: _Term) -> bool:
         """RDF merges the descriptions that have one IRI, as after a record was copied.
 
-        A dataset may have two titles, or be described twice, so one of these alone is no evidence.
+        A dataset may have several values of a property, or be described twice. So the evidence is
+        a description with a value that the fullest one lacks. Once a serializer has joined the
+        descriptions, only two titles with two abstracts show it.
         """
         titles = self._find_objects([node], *_TITLE)
-        if len(titles) < 2 or not _has_repeated_language(titles):
+        if len(titles) < 2:
             return False
-        types = self._find_objects([node], "rdf:type")
-        if len(set(types)) < len(types) and _has_repeated_language(set(titles)):
+        descriptions = self._find_objects([node], *_DESCRIPTION)
+        if _has_repeated_language(set(titles)) and _has_repeated_language(set(descriptions)):
             return True
-        return _has_repeated_language(set(self._find_objects([node], *_DESCRIPTION))) or any(
-            len(self._read_values([node], *names)) > 1 for names in (_LANDING_PAGE, _LICENCE)
+        types = self._find_objects([node], "rdf:type")
+        if len(set(types)) == len(types) or not any(
+            (node, name) in self._run_starts for name in _TITLE
+        ):
+            return False
+        names = *_TITLE, *_DESCRIPTION, *_IDENTIFIER, *_LANDING_PAGE, *_LICENCE, *_PERIOD
+        return any(self._has_conflicting_runs(node, name) for name in names)
+
+    def _has_conflicting_runs(self, node: _Term, name: str) -> bool:
+        """A run is the values of the property `name` in one description, and in one language."""
+        terms = self._find_objects([node], name)
+        bounds = 0, *self._run_starts.get((node, name), ()), len(terms)
+        runs: dict[str | None, dict[int, set[object]]] = {}
+        for start, stop in itertools.pairwise(bounds):
+            for term in terms[start:stop]:
+                language = term.language if isinstance(term, _Literal) else None
+                values = (
+                    self._read_periods([term]) if name in _PERIOD else self._resolve_values([term])
+                )
+                runs.setdefault(language, {}).setdefault(start, set()).update(values)
+        return any(
+            len(set().union(*sets.values())) > max(map(len, sets.values()))
+            for sets in runs.values()
         )
 
     def _assign_errors(self, datasets: dict[_Term, None]) -> tuple[dict[_Term, str], str | None]:
@@ -182,13 +229,47 @@ class _Graph:
                     nodes.append(parent)
         return errors, defect
 
+    def _find_unread_catalog(self, datasets: dict[_Term, None]) -> str | None:
+        """Describe a part of a catalog that may be a catalog, and whose contents are absent."""
+        typed_catalogs = set(self._find_typed_nodes(_CATALOG_TYPES))
+        parents = {node for node in self._nodes if self._find_objects([node], *_CONTENTS)}
+        catalogs = typed_catalogs | parents
+        parts = self._find_objects(self._nodes, "dcat:catalog")
+        parts += typed_catalogs.intersection(self._find_all_objects(catalogs, *_MEMBERSHIP))
+        parts += (
+            node for node in typed_catalogs if parents & {*self._find_all_objects([node], *_WHOLES)}
+        )
+        parts += (
+            node
+            for node in self._find_all_objects(catalogs, *_PARTS)
+            if node in typed_catalogs or not self._find_objects([node], "rdf:type")
+        )
+        if not parts:
+            return None
+        read_nodes = parents | {node for node in catalogs if self._find_objects([node], *_PARTS)}
+        read_nodes |= datasets.keys() - typed_catalogs
+        read_nodes.update(self._find_all_objects(datasets, *_INCLUSION), _EMPTY_LITERALS)
+        read_names = set(_format_terms(list(read_nodes)))
+        unread = [
+            _format_terms([node])
+            for node in parts
+            if node not in read_nodes and read_names.isdisjoint(_format_terms([node]))
+        ]
+        return describe_sub_catalog(min(unread)) if unread else None
+
+    def _list_page_relations(self, datasets: dict[_Term, None]) -> list[str]:
+        """Return the values such as "next" of `rel`, in the links that belong to no dataset."""
+        names = {name for properties in self._nodes.values() for name in properties}
+        if not (relation_names := list(filter(is_relation_key, names - {"dct:relation"}))):
+            return []
+        values = (self._nodes.get(node, {}).values() for node in datasets)
+        own_links = {term for lists in values for terms in lists for term in terms}
+        links = self._nodes.keys() - datasets.keys() - own_links
+        words = " ".join(_format_terms(self._find_all_objects(links, *relation_names))).split()
+        return sorted(filter(is_page_link, words))
+
     def _find_unread_link(self, datasets: dict[_Term, None], has_next_url: bool) -> str | None:
-        """Describe a link to a page or a sub-catalog that may have more datasets."""
-        for node in self._find_objects(self._nodes, "dcat:catalog"):
-            if not self._find_objects(
-                [node], *_MEMBERSHIP, "dcat:record", "dcat:service", "dcat:catalog"
-            ):
-                return f"the sub-catalog {_format_terms([node])!r:.200} does not list its datasets"
+        """Describe a property that links to a page which may have more datasets."""
         names = {name for node in self._nodes if node not in datasets for name in self._nodes[node]}
         # DCAT's own links are between the datasets of a series.
         for name in sorted(names - {*_PREVIOUS_PAGE, "dcat:next", "dcat:prev"}):
@@ -228,7 +309,7 @@ class _Graph:
                 nodes, "dct:issued", "schema:datePublished", "schema:dateCreated"
             ),
             modified=self._read_values(nodes, "dct:modified", "schema:dateModified"),
-            periods=list(self._read_periods(nodes)),
+            periods=list(self._read_periods(self._find_objects(nodes, *_PERIOD))),
             geometries=list(self._read_geometries(nodes)),
         )
 
@@ -238,11 +319,11 @@ class _Graph:
         for term in self._find_objects([node], *names):
             texts = _format_terms([term])
             if not any(map(_FORMAT_VOCABULARY_PATTERN.search, texts)):
-                labels = self._read_values([term], "schema:url", "schema:value", "rdf:value")
+                labels = self._read_values([term], *_VALUE)
                 texts = (labels or self._read_texts([term], *_NAME))[:1] or texts
             yield from texts
 
-    def _read_periods(self, nodes: list[_Term]) -> Iterator[Period]:
+    def _read_periods(self, periods: list[_Term]) -> Iterator[Period]:
         def read_times(period: _Term, name: str, instant_name: str) -> list[str]:
             instants = self._find_objects([period], f"time:{instant_name}")
             return (
@@ -251,7 +332,7 @@ class _Graph:
                 or [""]
             )
 
-        for period in self._find_objects(nodes, "dct:temporal", "schema:temporalCoverage"):
+        for period in periods:
             if isinstance(period, _Literal):
                 yield split_interval(period.text)
                 continue
@@ -300,13 +381,15 @@ class _Graph:
         return self._select_language([*terms, *self._find_objects(terms, *_NAME)])
 
     def _read_values(self, nodes: Iterable[_Term], *properties: str) -> list[str]:
-        """Return the texts and IRIs. A blank node stands for its own URL, value or name."""
-        terms = self._find_objects(nodes, *properties)
+        return self._resolve_values(self._find_objects(nodes, *properties))
+
+    def _resolve_values(
+        self, terms: list[_Term], names: tuple[str, ...] = (*_VALUE, *_NAME)
+    ) -> list[str]:
+        """Return the texts and IRIs. A blank node stands for the first of `names` that it has."""
         values = _format_terms(terms)
         for node in filter(_is_blank, terms):
-            own_terms = self._find_objects(
-                [node], "schema:url", "schema:value", "rdf:value", *_NAME
-            )
+            own_terms = self._find_objects([node], *names)
             values += sorted(_format_terms(own_terms))[:1]
         return sorted(set(values))
 

@@ -6,10 +6,12 @@ nodes, a node without a parent gets that property too, so the document proves no
 """
 
 import json
+import re
 import reprlib
 from collections.abc import Callable
 from typing import Any
 from xml.etree import ElementTree
+from xml.parsers import expat
 
 from topicring.harvest.vocabulary import NAMESPACES
 
@@ -17,6 +19,7 @@ ERROR_PROPERTY = "urn:topicring:error"
 
 _RDF = f"{{{NAMESPACES['rdf']}}}"
 _NODE_KEYS = frozenset(("@id", "id", "@type", "type"))
+_START_TAG_PATTERN = re.compile(rb"""<(?:[^>"']|"[^"]*"|'[^']*')*+>""")
 
 Validator = Callable[[bytes], bool]  # Returns whether the parser accepts a document.
 
@@ -102,6 +105,7 @@ class RdfXmlRepair:
     def repair_document(self, data: bytes) -> bytes:
         """The caller has checked the entities of `data`."""
         root = ElementTree.fromstring(data)
+        source = _XmlSource(data, root)
         if root.tag != f"{_RDF}RDF":
             root = _wrap_element(root, "RDF")
         for node in list(root):
@@ -109,7 +113,9 @@ class RdfXmlRepair:
                 root.remove(node)
                 _add_error(self._orphan, node)
         root.append(self._orphan)
-        return _encode_element(root)
+        # Only ElementTree's output is known to be valid: it also normalizes the prolog.
+        repaired = source.encode_document(root)
+        return repaired if self._is_valid(repaired) else _encode_element(root)
 
     def _repair_node(self, node: ElementTree.Element) -> bool:
         """Return whether `node` is valid afterwards."""
@@ -144,6 +150,50 @@ class RdfXmlRepair:
 
     def _accepts_node(self, node: ElementTree.Element) -> bool:
         return self._is_valid(_encode_element(_wrap_element(node, "RDF")))
+
+
+class _XmlSource:
+    """Encodes a repaired tree with the original bytes of its tags and of its unchanged elements.
+
+    ElementTree renames prefixes and drops declarations, which are part of an XML literal's value.
+    """
+
+    def __init__(self, data: bytes, root: ElementTree.Element) -> None:
+        self._data = data
+        self._children = {element: list(element) for element in root.iter()}
+        self._starts: dict[ElementTree.Element, int] = {}
+        self._end_tag_starts: dict[ElementTree.Element, int] = {}
+        parser, elements, open_elements = expat.ParserCreate(), root.iter(), []
+
+        def open_element(*_: object) -> None:
+            open_elements.append(element := next(elements))
+            self._starts[element] = parser.CurrentByteIndex
+
+        def close_element(_: str) -> None:
+            self._end_tag_starts[open_elements.pop()] = parser.CurrentByteIndex
+
+        parser.StartElementHandler, parser.EndElementHandler = open_element, close_element
+        parser.Parse(data, True)
+        self._prolog = data[: self._starts[root]]
+
+    def encode_document(self, root: ElementTree.Element) -> bytes:
+        if root in self._starts:
+            return self._prolog + self._encode_subtree(root)
+        start_tag = f'<rdf:RDF xmlns:rdf="{NAMESPACES["rdf"]}">'.encode()
+        return b"".join([self._prolog, start_tag, *map(self._encode_subtree, root), b"</rdf:RDF>"])
+
+    def _encode_subtree(self, element: ElementTree.Element) -> bytes:
+        data, start = self._data, self._starts.get(element)
+        if start is None or not (start_tag := _START_TAG_PATTERN.match(data, start)):
+            return _encode_element(element)  # It is new, or from an entity.
+        if start_tag[0].endswith(b"/>"):
+            return start_tag[0]
+        end_tag_start = self._end_tag_starts[element]
+        stop = data.index(b">", end_tag_start) + 1
+        if all(self._children.get(item) == list(item) for item in element.iter()):
+            return data[start:stop]
+        children = map(self._encode_subtree, element)
+        return b"".join([start_tag[0], *children, data[end_tag_start:stop]])
 
 
 def _wrap_element(element: ElementTree.Element, name: str) -> ElementTree.Element:

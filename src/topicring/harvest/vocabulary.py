@@ -26,6 +26,7 @@ _PAGE_LINK_PATTERN = re.compile(
     r"(?:\A|[:/#.])@?(?:has_?)?(next|prev|previous)[_-]?(page)?[_-]?(url|uri|link|cursor|token)?\Z",
     re.IGNORECASE,
 )
+_RELATION_PATTERN = re.compile(r"(?:\A|[:/#.])(link_?)?rel(ation(ship|_?type)?)?\Z", re.IGNORECASE)
 
 
 @functools.lru_cache(maxsize=1024)
@@ -38,6 +39,15 @@ def abbreviate_iri(iri: str) -> str:
 def is_page_link(name: str) -> bool:
     """Return whether a key or a property, of any vocabulary, names an adjacent page."""
     return _PAGE_LINK_PATTERN.search(name) is not None
+
+
+def is_relation_key(name: str) -> bool:
+    """Return whether the values of a key or a property name a link, as those of `rel` do."""
+    return _RELATION_PATTERN.search(name) is not None
+
+
+def describe_sub_catalog(name: object) -> str:
+    return f"the sub-catalog {name!r:.200} does not list its datasets"
 
 
 def describe_page_link(name: str) -> str:

@@ -23,8 +23,9 @@ class Mirror:
     def __init__(self):
         self.metadata = {}  # By source.
 
-    def harvest_url(self, url, database=None):
-        return self._harvest_catalog(open_url(url, Downloader(print), BUILDER), database)
+    def harvest_url(self, url, database=None, downloader=None):
+        catalog = open_url(url, downloader or Downloader(print), BUILDER)
+        return self._harvest_catalog(catalog, database)
 
     def harvest_file(self, document, database=None):
         catalog = FileCatalog(io.BytesIO(encode_document(document)), BUILDER)

@@ -4,6 +4,7 @@ import copy
 import json
 import random
 from pathlib import Path
+from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 
@@ -15,7 +16,8 @@ from tests.unit.harvest.generated_catalogs import (
     build_dcat,
     build_schema_org,
 )
-from tests.unit.harvest.mirror import Mirror
+from tests.unit.harvest.mirror import Mirror, encode_document
+from topicring.harvest.download import Download
 
 SEED_COUNT = 150
 BUILDERS = build_data_json, build_schema_org, build_dcat
@@ -130,3 +132,66 @@ def test_ckan_site_that_changes_between_pages_loses_no_lasting_dataset(server):
                 assert (title == "New") == (package is not invalid_package), seed
         withdrawal_count += f"{server.url}/dataset/{deleted_id}" not in mirror.metadata
     assert withdrawal_count > SEED_COUNT // 2
+
+
+def build_description(rng, version):
+    """Return the properties of one version of a dataset. Any may have two values."""
+    values = {
+        "name": lambda text: f"Rain {text}",
+        "license": lambda text: f"https://licence.example/{text}",
+        "url": lambda text: f"{SITE}/{text}",
+        "identifier": lambda text: {"@type": "PropertyValue", "value": text},
+        "temporalCoverage": lambda text: f"20{text}",
+    }
+    return {
+        key: [build_value(f"{version}{index}") for index in range(rng.randint(1, 2))]
+        for key, build_value in values.items()
+    }
+
+
+def test_repeated_iri_is_invalid_only_if_its_descriptions_differ():
+    for seed in range(2 * SEED_COUNT):
+        rng, mirror = random.Random(seed), Mirror()
+        node, fields = {"@type": "Dataset", "@id": "a"}, build_description(rng, 1)
+        nodes = [node | fields] * rng.randint(1, 3) + [node] * rng.randint(0, 1)
+        nodes += [node | {"name": fields["name"][0]}] * rng.randint(0, 1)
+        if is_copied := rng.random() < 0.5:
+            changed_field = rng.choice(list(build_description(rng, 2).items()))
+            nodes.append(node | fields | dict([changed_field]))
+        nodes = [dict(rng.sample(list(item.items()), len(item))) for item in nodes]
+        rng.shuffle(nodes)
+        listing = mirror.harvest_file({"@context": "https://schema.org", "@graph": nodes})
+        assert bool(listing.invalid_records) == is_copied != bool(mirror.metadata), seed
+
+
+class UnreliableCkanSite:
+    """A downloader. The site changes between requests, and a page may omit a package."""
+
+    def __init__(self, rng):
+        self.ids = {self.create_id(rng) for _ in range(rng.randint(8, 20))}
+        self.lasting_ids, self._page_size, self._rng = set(self.ids), rng.randint(3, 8), rng
+
+    @staticmethod
+    def create_id(rng):
+        return f"{rng.getrandbits(24):06x}"
+
+    def download_document(self, url):
+        rng, parameters = self._rng, dict(parse_qsl(urlsplit(url).query))
+        if rng.random() < 0.5:
+            self.ids.add(self.create_id(rng))
+        if rng.random() < 0.1:
+            self.ids.remove(rng.choice(sorted(self.ids)))
+        self.lasting_ids &= self.ids
+        ids = sorted(self.ids)[int(parameters["start"]) :][: self._page_size]
+        if ids and rng.random() < 0.3:
+            del ids[len(ids) // 2]
+        result = {"count": len(self.ids), "results": [{"id": id_, "title": "Cod"} for id_ in ids]}
+        return Download(encode_document({"success": True, "result": result}), url, {}, True)
+
+
+def test_ckan_site_that_changes_and_omits_packages_loses_no_lasting_dataset():
+    for seed in range(10 * SEED_COUNT):
+        site, mirror = UnreliableCkanSite(random.Random(seed)), Mirror()
+        mirror.metadata = {f"{SITE}/dataset/{id_}": {"title": "Cod"} for id_ in site.ids}
+        mirror.harvest_url(SITE, downloader=site)
+        assert {f"{SITE}/dataset/{id_}" for id_ in site.lasting_ids} <= mirror.metadata.keys(), seed

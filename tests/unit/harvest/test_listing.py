@@ -1,17 +1,20 @@
 """Which entries are records, and when a listing proves an absence."""
 
 import contextlib
+import json
 import sqlite3
 
 import pytest
 
 from tests.support.catalog_server import SEARCH_PATH, TURTLE_PREFIXES, CatalogServer, build_package
 from tests.support.open_bugs import mark_open_bug
+from tests.unit.harvest.generated_catalogs import INVALID_XML_ELEMENTS
 from tests.unit.harvest.mirror import Mirror, encode_document
 from topicring.files.formats import InvalidFileError
 from topicring.harvest import download
 from topicring.harvest.datasets import AMBIGUITY_ERROR
 from topicring.harvest.state import open_state
+from topicring.harvest.vocabulary import NAMESPACES
 
 CONTEXT = {"@context": "https://schema.org"}
 ENTRY = {"identifier": "a", "title": "Cod"}
@@ -254,3 +257,147 @@ def test_changing_ckan_site_whose_pages_cannot_overlap_hides_no_dataset(
     assert not is_published or expected <= mirror.metadata.keys()
     assert mirror.harvest_url(server.url).defect is None
     assert mirror.metadata.keys() == expected
+
+
+LINKS = {"links": [{"rel": "self", "href": "?page=1"}, {"rel": "next", "href": "?page=2"}]}
+SUB_CATALOG = {"@type": "DataCatalog", "@id": "https://coast.example/catalog", "name": "Coast"}
+TERMS = {"title": "http://purl.org/dc/terms/title", "Dataset": "http://schema.org/Dataset"}
+TYPED_TURTLE = TURTLE + "<c> a dcat:Catalog. "
+
+
+@pytest.mark.parametrize(
+    "document",
+    [
+        build_catalog(build_dataset("a")) | LINKS,
+        build_catalog(build_dataset("a")) | {"links": {"rel": ["nofollow", "prev"], "href": "1"}},
+        {"dataset": [ENTRY], "links": [{"relation": "nofollow next", "href": "?page=2"}]},
+        {"@context": TERMS, "@graph": [{"@id": "a", "@type": "Dataset", "title": "Cod"}]} | LINKS,
+        build_catalog(build_dataset("a")) | {"hasPart": SUB_CATALOG},
+        build_catalog(build_dataset("a")) | {"hasPart": SUB_CATALOG["@id"]},
+        build_catalog(build_dataset("a"), SUB_CATALOG),
+        {"dataset": [ENTRY], "hasPart": [SUB_CATALOG]},
+        {"dataset": [ENTRY], "hasPart": SUB_CATALOG["@id"]},
+        TURTLE + "<c> dct:hasPart <coast>.",
+        TYPED_TURTLE + "<c> dct:hasPart <coast>. <coast> a dcat:Catalog.",
+        TYPED_TURTLE + "<coast> a dcat:Catalog; dct:isPartOf <c>.",
+    ],
+)
+def test_link_to_more_datasets_withdraws_nothing(mirror, document):
+    assert mirror.harvest_file(document).defect
+    assert {"a", "old"} <= mirror.metadata.keys()
+
+
+@pytest.mark.parametrize(
+    "document",
+    [
+        build_catalog(build_dataset("a", **LINKS)) | {"links": LINKS["links"][:1]},
+        build_catalog(build_dataset("a")) | {"hasPart": ["a", {"@type": "WebPage", "url": "b"}]},
+        build_catalog(build_dataset("a")) | {"isPartOf": SUB_CATALOG},
+        {"dataset": [ENTRY], "hasPart": "a"},
+        {"dataset": [], "hasPart": [{"@type": "Catalog", "dataset": [ENTRY]}]},
+        TYPED_TURTLE + "<c> dct:hasPart <a>, <coast>. <coast> a dcat:Catalog; dcat:dataset <a>.",
+    ],
+)
+def test_link_that_hides_no_dataset_prevents_no_withdrawal(mirror, document):
+    assert mirror.harvest_file(document).defect is None
+    assert list(mirror.metadata) == ["a"]
+
+
+def test_datasets_that_share_an_identifier_have_their_landing_pages_as_sources(mirror):
+    for count in range(2, 5):
+        fields = {"@type": "Dataset", "name": f"Rain {count}"}
+        datasets = [
+            fields | {"url": f"u{index}", "identifier": ["GRANT-1", f"doi:10.5555/{index}"]}
+            for index in range(count)
+        ]
+        listing = mirror.harvest_file(build_catalog(*datasets) | {"hydra:totalItems": count})
+        assert (listing.invalid_records, listing.defect) == ([], None)
+        titles = {source: metadata["title"] for source, metadata in mirror.metadata.items()}
+        assert titles == {dataset["url"]: dataset["name"] for dataset in datasets}
+
+
+def test_name_of_an_identifier_scheme_is_no_source(mirror):
+    identifier = {"@type": "PropertyValue", "name": "DOI", "propertyID": "doi"}
+    dataset = {"@type": "Dataset", "name": "Cod", "identifier": identifier, "url": "a"}
+    mirror.harvest_file(build_catalog(dataset))
+    assert list(mirror.metadata) == ["a"]
+
+
+@pytest.mark.parametrize("is_same_page", [True, False])
+@pytest.mark.parametrize("is_listed_by_iri", [True, False])
+def test_nested_description_has_the_source_of_the_listed_record(
+    server, mirror, is_same_page, is_listed_by_iri
+):
+    entries = [ENTRY | {"@id": "iri"}, {"@id": "iri", "title": "Cod"}]
+    listed, nested = entries[::-1] if is_listed_by_iri else entries
+    pages = [{"service": [{"servesDataset": [nested]}]}, {"dataset": [listed]}]
+    if is_same_page:
+        pages[0] |= pages[1]
+    for index, page in enumerate(pages):
+        headers = {} if index or is_same_page else {"Link": "<1.json>; rel=next"}
+        server.responses[f"/{index}.json"] = [(200, headers, encode_document(page))]
+    mirror.harvest_url(f"{server.url}/0.json")
+    assert list(mirror.metadata) == ["iri" if is_listed_by_iri else "a"]
+
+
+@pytest.mark.parametrize("encode", [json.dumps, dict])
+@pytest.mark.parametrize(
+    ("translations", "plain_text", "expected"),
+    [
+        ({"en": "Fish", "fr": "Poisson"}, "Plain", "Fish"),
+        ({"en": "", "fr": "Poisson"}, "Plain", "Plain"),
+        ({"en": 7}, "Plain", "Plain"),
+        ({"fr": "Poisson"}, None, "Poisson"),
+    ],
+)
+def test_ckan_translation_replaces_a_value_only_in_the_requested_language(
+    mirror, encode, translations, plain_text, expected
+):
+    package = build_package(
+        1,
+        title_translated=encode({"en": "Cod"}),
+        tags=[{"name": plain_text}],
+        extras=[{"key": "tags_translated", "value": encode(translations)}],
+        organization={"title": plain_text, "title_translated": encode(translations)},
+    )
+    mirror.harvest_file({"success": True, "result": {"count": 1, "results": [package]}})
+    (metadata,) = mirror.metadata.values()
+    values = [metadata[key] for key in ("title", "keywords", "organization")]
+    assert values == ["Cod", [expected], expected]
+
+
+@pytest.mark.parametrize(
+    ("publisher", "expected"),
+    [
+        ({"id": "4711", "url": "https://office.example"}, None),
+        ({"id": "4711"}, None),
+        ({"id": "Kantor", "en": "Office"}, "Office"),
+    ],
+)
+def test_id_of_a_publisher_is_no_name(mirror, publisher, expected):
+    mirror.harvest_file({"dataset": [ENTRY | {"publisher": publisher}]})
+    assert mirror.metadata["a"].get("organization") == expected
+
+
+@pytest.mark.parametrize(
+    "literal",
+    [
+        '<h:p xmlns:h="http://www.w3.org/1999/xhtml">Daily <h:b>rain</h:b></h:p>',
+        '<p xmlns="http://www.w3.org/1999/xhtml">A &amp; <br/>&#233; <![CDATA[<b>]]></p>',
+        "Daily <b title='a > b'>rain</b><!-- note -->",
+    ],
+)
+@pytest.mark.parametrize("invalid_element", INVALID_XML_ELEMENTS)
+def test_repair_of_rdf_xml_changes_no_other_record(literal, invalid_element):
+    declarations = " ".join(f'xmlns:{name}="{iri}"' for name, iri in NAMESPACES.items())
+    mirrors = {"": Mirror(), invalid_element: Mirror()}
+    for element, mirror in mirrors.items():
+        mirror.harvest_file(
+            f"<rdf:RDF {declarations}><dcat:Catalog><dcat:dataset>"
+            '<dcat:Dataset rdf:about="a"><dct:title>Caf\u00e9</dct:title><dcat:keyword/>'
+            f'<dct:description rdf:parseType="Literal">{literal}</dct:description>'
+            '</dcat:Dataset></dcat:dataset><dcat:dataset><dcat:Dataset rdf:about="b">'
+            f"<dct:title>Ice</dct:title>{element}</dcat:Dataset></dcat:dataset>"
+            "</dcat:Catalog></rdf:RDF>"
+        )
+    assert mirrors[invalid_element].metadata == {"a": mirrors[""].metadata["a"]}
