@@ -9,8 +9,10 @@ from tests.support.simulation.gateways import GatewayNode, add_gateway
 from tests.support.simulation.network import Partition
 from tests.support.simulation.script import define_script_test, run_script
 from topicring.model.errors import InvalidRequestError
+from topicring.server.views import describe_ring
 
 LINK_IDLE_DURATION = 200.0
+FAILOVER_DURATION = 30.0
 ORIGIN = np.zeros(2, np.float32)
 
 
@@ -132,3 +134,80 @@ async def test_peer_that_fits_no_range_is_a_gateway_until_one_fits(controller):
     node.peer.runtime.available_memory = 1 << 30
     await exchange.wait_until(lambda: node.is_ready)
     await check_service(controller, node)
+
+
+async def check_failover(controller, gateway, cut_names):
+    """Cut `cut_names` off from the other members, but not from `gateway`."""
+    exchange = controller.exchange
+    partition = Partition(frozenset(cut_names), frozenset(exchange.nodes.keys() - cut_names))
+    exchange.fabric.add_partition(partition)
+    await asyncio.sleep(FAILOVER_DURATION)
+    assert gateway.is_ready and not gateway.peer.find_leaderless_ids()
+    assert await controller.client.query(ORIGIN, 1000, node=gateway)
+    key = controller.get_key(controller.get_interval(controller.get_group_ids()[0]))
+    await controller.update_key(key, gateway)
+    exchange.fabric.remove_partition(partition)
+
+
+def list_linked_names(gateway):
+    return {peer.name for peer in gateway.peer.endpoint.get_connected_peers()}
+
+
+@pytest.mark.parametrize("cut_index", [0, 1])
+def test_gateway_uses_its_second_relay_once_the_first_is_cut_off(cut_index):
+    """It reaches the relays only at its `--join` addresses, which they do not advertise."""
+
+    async def run_steps(controller):
+        relays = controller.get_voters(controller.get_group_ids()[0])[:2]
+        aliases = {f"{relay.name}.test:443": relay.address for relay in relays}
+        options = {"reachable_share": 0.0, "seeds": list(aliases), "aliases": aliases}
+        gateway = await start_gateway(controller, **options)
+        await asyncio.sleep(LINK_IDLE_DURATION)
+        assert list_linked_names(gateway) == {relay.name for relay in relays}
+        await check_failover(controller, gateway, {relays[cut_index].name})
+
+    run_script(run_steps, (5,), uniform_fraction=1.0)
+
+
+@define_script_test(5, uniform_fraction=1.0)
+async def test_gateway_replaces_partners_that_are_cut_off_from_their_group(controller):
+    gateway = await start_gateway(controller)
+    await asyncio.sleep(LINK_IDLE_DURATION)
+    [record] = gateway.peer.gossip.range_map.get_records()
+    partner_names = set(gateway.peer.coordinator.topology.get_paths(record).partner_names)
+    for peer in gateway.peer.endpoint.get_connected_peers():
+        if peer.name not in partner_names:  # Gossip may keep the link to a seed in use.
+            gateway.peer.endpoint.get_link(peer.name).fail("the test closes it")
+    await check_failover(controller, gateway, partner_names)
+
+
+@pytest.mark.parametrize("group_sizes", [(5,), (5, 5, 5)])
+def test_gateway_reports_a_ring_without_any_leader(group_sizes):
+    async def run_steps(controller):
+        gateway, group_ids = await start_gateway(controller), controller.get_group_ids()
+        killed = [node for group_id in group_ids for node in controller.get_voters(group_id)[:3]]
+        for node in killed:
+            node.kill()
+        await asyncio.sleep(40)
+        ranges = describe_ring(gateway.peer).ranges
+        assert [(r.leaderless, r.under_replicated) for r in ranges] == [(True, True)] * len(ranges)
+        assert "no range with a leader" in gateway.peer.get_status().unready_reason
+        for node in killed:
+            node.start()
+        await asyncio.sleep(40)
+        assert gateway.is_ready and not gateway.peer.find_leaderless_ids()
+
+    run_script(run_steps, group_sizes)
+
+
+@define_script_test(5, 5, 5)
+async def test_gateway_stays_ready_while_one_range_has_no_leader(controller):
+    gateway = await start_gateway(controller)
+    for group_id in controller.get_group_ids():
+        for node in (killed := controller.get_voters(group_id)[:3]):
+            node.kill()
+        await asyncio.sleep(40)
+        assert gateway.is_ready and gateway.peer.find_leaderless_ids() == {group_id}
+        for node in killed:
+            node.start()
+        await asyncio.sleep(40)

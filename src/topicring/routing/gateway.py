@@ -2,10 +2,13 @@
 
 A firewall or a proxy may let it reach only some peers, and only a dial shows which. So it takes the
 first two members of each group that it can link to, and reaches a group with none through relays.
+It learns of failures only through those links, so a range that fails its probe gets links to all
+its voters: the partners may be the ones that are cut off.
 """
 
 import asyncio
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from topicring.gossip.gossip import Gossip
@@ -41,8 +44,14 @@ class _Backoff:
 
 class GatewayDialer:
     def __init__(
-        self, runtime: Runtime, endpoint: Endpoint, gossip: Gossip, topology: Topology
+        self,
+        runtime: Runtime,
+        endpoint: Endpoint,
+        gossip: Gossip,
+        topology: Topology,
+        has_failed_probe: Callable[[RangeRecord], bool],
     ) -> None:
+        self._has_failed_probe = has_failed_probe
         self._runtime = runtime
         self._endpoint = endpoint
         self._gossip = gossip
@@ -82,9 +91,13 @@ class GatewayDialer:
             members = previous.get(key) or self._topology.rank_members(record)
             self._ranked_members[key] = members
             linked, unlinked = self._choose_members(record, members)
-            partners += linked
+            partners += [member.peer for member in linked]
+            healthy_count = sum(record.load.is_healthy(member.id) for member in linked)
+            needs_relay |= healthy_count < PARTNER_COUNT
+            if self._has_failed_probe(record):
+                needs_relay, voters = True, (m.peer for m in members if m.is_voter)
+                unlinked = [peer for peer in voters if not self._endpoint.is_connected(peer)]
             candidates += unlinked
-            needs_relay |= not linked
             if (index + 1) % RECORDS_PER_ITERATION == 0:
                 await asyncio.sleep(0)
         self._topology.set_gateway_partners(partners)
@@ -95,17 +108,19 @@ class GatewayDialer:
 
     def _choose_members(
         self, record: RangeRecord, members: list[Member]
-    ) -> tuple[list[PeerInfo], list[PeerInfo]]:
+    ) -> tuple[list[Member], list[PeerInfo]]:
         """Return the first linked members, and the due ones that would rank among those."""
-        linked: list[PeerInfo] = []
+        linked: list[Member] = []
         unlinked: list[PeerInfo] = []
         if record.load.unreachable_ids or record.load.impairments:
             members = sorted(members, key=lambda member: not record.load.is_healthy(member.id))
         for member in members:
             if member.peer.name == self._endpoint.local.name:
                 continue  # The record of its last group is outdated.
+            if any(other.peer.credential_name == member.peer.credential_name for other in linked):
+                continue  # The workers of one host fail together.
             if self._endpoint.is_connected(member.peer):
-                linked.append(member.peer)
+                linked.append(member)
                 if len(linked) == PARTNER_COUNT:
                     break
             elif (

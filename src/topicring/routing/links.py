@@ -8,6 +8,7 @@ peers make to one that has just joined or restarted.
 import asyncio
 import math
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from topicring.balancing.capacity import CapacityModel, compute_fair_sizes
@@ -52,7 +53,9 @@ class LinkMaintainer:
         manifest: Manifest,
         gossip: Gossip,
         topology: Topology,
+        has_failed_probe: Callable[[RangeRecord], bool],
     ) -> None:
+        self._has_failed_probe = has_failed_probe
         self._manifest = manifest
         self._runtime = runtime
         self._endpoint = endpoint
@@ -74,7 +77,9 @@ class LinkMaintainer:
             await range_map.structure_changed.wait_until(lambda: self._missing or needs_plan())
             if self._gossip.is_gateway:
                 self._missing, self._partner_names = {}, set()
-                await GatewayDialer(runtime, self._endpoint, self._gossip, self._topology).run()
+                await GatewayDialer(
+                    runtime, self._endpoint, self._gossip, self._topology, self._has_failed_probe
+                ).run()
             if needs_plan():
                 self._planned_revision = range_map.member_revision
                 if not await self._plan_dials():

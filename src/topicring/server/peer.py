@@ -7,7 +7,7 @@ import msgspec
 
 from topicring.coordinator.coordinator import Coordinator
 from topicring.gossip.gossip import Gossip
-from topicring.health.liveness import find_leaderless_ids
+from topicring.health.liveness import GrouplessLivenessMonitor, find_leaderless_ids
 from topicring.health.member_status import describe_election_obstacle
 from topicring.health.survey import Surveyor
 from topicring.membership.lifecycle import MembershipLifecycle
@@ -96,8 +96,10 @@ class Peer:
             replicas.replica.log.appended_bytes if replicas.replica else 0
         )
         endpoint.set_router(self.coordinator.topology.find_relay)
+        self._liveness = GrouplessLivenessMonitor(self._context, self.gossip)
+        topology, has_failed_probe = self.coordinator.topology, self._liveness.has_failed_probe
         self._link_maintainer = LinkMaintainer(
-            runtime, endpoint, manifest, self.gossip, self.coordinator.topology
+            runtime, endpoint, manifest, self.gossip, topology, has_failed_probe
         )
         self.membership = MembershipLifecycle(self._context, self.gossip, replicas)
         self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)
@@ -126,6 +128,7 @@ class Peer:
         await self.endpoint.start()
         self.coordinator.start()
         self._tasks.spawn(self._link_maintainer.run())
+        self._tasks.spawn(self._liveness.run())
         self._tasks.spawn(self._cleaner.run())
         self._tasks.spawn(self._lost_copies.run())
         self._tasks.spawn(report_read_problems(self.get_status))
@@ -156,7 +159,7 @@ class Peer:
         if self._find_exclusion_reason():
             return set()  # Every probe is refused, which says nothing about the groups.
         current = self.membership.current
-        local_reports = current.liveness.leaderless_groups if current else ()
+        local_reports = (current.liveness if current else self._liveness).leaderless_groups
         group_ids = find_leaderless_ids(self.gossip.range_map, local_reports)
         if fenced := self.membership.fenced_replica:  # Its group may have no member that probes.
             group_ids.add(fenced.identity.group_id)
@@ -320,7 +323,13 @@ class Peer:
             return f"no peer is reachable: {self.gossip.seed_failure or 'check --join'}"
         if endpoint.ring_id is None:
             return "no ring is known: waiting for bootstrap"
-        return self.membership.describe_dispute() or self._find_routing_problem()
+        if dispute := self.membership.describe_dispute():
+            return dispute
+        if self._liveness.is_ring_unreachable():
+            return (
+                "no range with a leader is reachable: the ring is down, or the relays are cut off"
+            )
+        return self._find_routing_problem()
 
     def _find_routing_problem(self) -> str | None:
         if not self.gossip.range_map.is_complete:

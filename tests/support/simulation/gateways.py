@@ -27,14 +27,17 @@ class _OutboundNetwork(SimulatedNetwork):
         if not gateway.can_reach(address):
             await asyncio.sleep(120 if gateway.drops_dials else 0.002)
             raise ConnectionRefusedError(errno.ECONNREFUSED, f"the proxy refuses {address}")
-        await super().connect(address, *arguments)
+        await super().connect(gateway.aliases.get(address, address), *arguments)
 
 
 class GatewayNode(Node):
     """It reaches its seeds, and `reachable_share` of the other addresses."""
 
-    def __init__(self, exchange, name, host, reachable_share=1.0, drops_dials=False, seeds=()):
+    def __init__(
+        self, exchange, name, host, reachable_share=1.0, drops_dials=False, seeds=(), aliases=()
+    ):
         super().__init__(exchange, name, host)
+        self.aliases = dict(aliases)  # The advertised address to which each of these is forwarded.
         self.reachable_share = reachable_share
         self.drops_dials = drops_dials  # Otherwise a proxy refuses them at once.
         self.seeds = seeds or exchange.choose_seeds(self)
@@ -77,7 +80,8 @@ class GatewayNode(Node):
     def replace_stale_seeds(self):
         """As its operator would, once all have left or moved."""
         nodes = self._exchange.nodes.values()
-        if not any(node.address in self.seeds and node.drive.has_replica for node in nodes):
+        addresses = [self.aliases.get(seed, seed) for seed in self.seeds]
+        if not any(node.address in addresses and node.drive.has_replica for node in nodes):
             self.kill()
             self.seeds = self._exchange.choose_seeds(self)
         self.start()
