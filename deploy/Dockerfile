@@ -22,5 +22,7 @@ prepare_process(Manifest(exchange_id='build'))"
 
 VOLUME /var/lib/topicring
 EXPOSE 7400 7401
+# Without it, Docker takes any signal of `docker kill` for a stop, and ends the restarts.
+STOPSIGNAL SIGTERM
 ENTRYPOINT ["topicring"]
 CMD ["--help"]
