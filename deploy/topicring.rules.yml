@@ -20,8 +20,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps restarting. See `journalctl -u topicring`."
 
+      # A worker without a range may have links only to the other workers of its host.
       - alert: TopicringPeerIsolated
-        expr: topicring_connected_peers == 0
+        expr: max without (worker) (topicring_connected_peers) == 0
         for: 10m
         labels:
           severity: critical

@@ -12,6 +12,8 @@ tests:
       - {series: 'topicring_ring_under_replicated_ranges{instance="a"}', values: 9x60}
       - {series: 'topicring_refused_links{instance="a"}', values: 2x60}
       - {series: 'topicring_connected_peers{instance="a"}', values: 12x60}
+      - {series: 'topicring_connected_peers{instance="b", worker="b"}', values: 12x60}
+      - {series: 'topicring_connected_peers{instance="b", worker="b+2"}', values: 0x60}
       - {series: 'topicring_certificate_expiry_timestamp_seconds{instance="a"}', values: 9000000x60}
     promql_expr_test:
       - {expr: "count_over_time(ALERTS[1h])", eval_time: 60m, exp_samples: []}

@@ -9,7 +9,7 @@ from tests.support.simulation.gateways import add_gateway
 from tests.support.simulation.script import define_script_test
 from topicring.balancing.placement import REMOVE_AFTER
 from topicring.gossip.roster import RETENTION
-from topicring.server.peer_list import describe_peers
+from topicring.server.peer_list import count_down_peers, describe_peers
 from topicring.server.views import format_id
 
 
@@ -136,3 +136,36 @@ async def test_departure_is_reported_although_the_map_has_no_record_of_a_leader(
     with mock.patch.object(range_map, "get_records", return_value=records):
         await gateway.leave()
     assert await fetch_problems(observer) == {gateway.name: "left"}
+
+
+@define_script_test(5, 5)
+async def test_silent_gateway_is_down_as_soon_as_a_member_would_be(controller):
+    exchange = controller.exchange
+    killed, paused, running = (add_gateway(exchange) for _ in range(3))
+    await asyncio.sleep(30)
+    fault_time = killed.peer.runtime.get_wall_time()
+    killed.kill()
+    paused.host.pause(stop_clock=False, stop_wall_clock=False)
+    await asyncio.sleep(5)
+    for node in (list_running_nodes(exchange)[0], running):
+        lost = [peer for peer in (await fetch_peer_list(node)).peers if peer.state != "up"]
+        assert {peer.name: peer.state for peer in lost} == {
+            killed.name: "down",
+            paused.name: "down",
+        }
+        assert all(fault_time - 10 < peer.last_seen <= fault_time + 1 for peer in lost)
+    paused.host.resume()
+    await asyncio.sleep(10)
+    assert await fetch_problems(running) == {killed.name: "down"}
+
+
+@define_script_test(5)
+async def test_running_members_of_a_leaderless_range_do_not_count_as_down(controller):
+    voters = controller.get_voters(controller.get_group_ids()[0])
+    await asyncio.sleep(30)
+    for node in voters[:3]:
+        node.kill()
+    await asyncio.sleep(60)
+    assert [count_down_peers(node.peer) for node in voters[3:]] == [3, 3]
+    for node in voters[:3]:
+        node.start()

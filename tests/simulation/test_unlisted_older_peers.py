@@ -5,7 +5,9 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tests.support.open_bugs import mark_open_bug
+from tests.support.simulation.gateways import add_gateway
+from topicring.gossip.gossip import MEMBER_ROUND_INTERVAL
+from topicring.gossip.roster import GATEWAY_TIMEOUT
 from topicring.server.views import describe_ring
 from topicring.transport.frames import PROTOCOL_VERSION
 
@@ -37,7 +39,7 @@ def test_linked_peers_name_an_older_peer_without_a_group(harness, group_count):
             }
 
         await old.stop()
-        await asyncio.sleep(1)
+        await asyncio.sleep(GATEWAY_TIMEOUT + 1.25 * MEMBER_ROUND_INTERVAL + 1)
         assert not any(describe_ring(node.peer).outdated_peers for node in members)
 
 
@@ -52,7 +54,6 @@ def test_an_upgraded_peer_without_a_group_changes_no_count(harness, version):
             assert not ring.outdated_peers
 
 
-@mark_open_bug("8.212: only peers with a link to it know its version")
 def test_every_peer_names_an_older_peer_without_a_group(harness):
     @harness.run_test
     async def run_steps():
@@ -61,7 +62,24 @@ def test_every_peer_names_an_older_peer_without_a_group(harness):
         names = [
             node.name for node in members if old.name in describe_ring(node.peer).outdated_peers
         ]
-        assert names == [node.name for node in members], "open bug"
+        assert names == [node.name for node in members]
+
+
+def test_every_peer_names_an_older_gateway_until_it_is_upgraded(harness):
+    @harness.run_test
+    async def run_steps():
+        members = [node for group in await harness.start_groups(3) for node in group]
+        gateway = add_gateway(harness.exchange, reachable_share=0.0)
+        for version, expected_names in (
+            (PROTOCOL_VERSION - 1, [gateway.name]),
+            (PROTOCOL_VERSION, []),
+        ):
+            gateway.kill()
+            gateway.version = version
+            gateway.start()
+            await asyncio.sleep(20)
+            for node in members:
+                assert describe_ring(node.peer).outdated_peers == expected_names
 
 
 def test_ring_names_the_members_of_an_unsupported_release(harness):

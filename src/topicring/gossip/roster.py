@@ -117,6 +117,16 @@ class Roster:
         self._observe_map()
         return list(self.entries.values())
 
+    def list_monitored_gateways(self) -> dict[PeerInfo, float]:
+        """Return the wall time of the last report of each gateway that reports to this peer."""
+        own_name, now = self._endpoint.local.name, self._runtime.get_time()
+        offset = self._runtime.get_wall_time() - now
+        return {
+            entry.peer: max(entry.last_seen, self._report_times.get(name, -math.inf) + offset)
+            for name, entry in self.entries.items()
+            if entry.reporter == own_name and entry.presence is Presence.UP
+        }
+
     async def fetch_entries(self, peer: PeerInfo, timeout: float = CALL_TIMEOUT) -> None:
         """Learn what `peer` has seen while this peer was not running."""
         with contextlib.suppress(TopicringError):

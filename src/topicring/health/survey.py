@@ -1,17 +1,21 @@
-"""Asks each range whether it has a leader, and recently lost peers whether they run.
+"""Asks each range whether it has a leader, and gateways and recently lost peers whether they run.
 
 It runs only when an operator asks, so the ring pays nothing for a view that is seconds old.
 """
 
 import asyncio
+import contextlib
 import functools
 import heapq
 import math
 from dataclasses import dataclass, field
 
 from topicring.gossip.gossip import Gossip
+from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord
-from topicring.protocol.gossip_messages import Presence
+from topicring.model.versions import PROTOCOL_VERSION_7
+from topicring.protocol.gossip_messages import FIND_SILENT_GATEWAYS, Presence
+from topicring.protocol.method import CallError, Sender
 from topicring.protocol.replica_messages import IS_CURRENT
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import Signal, gather_results
@@ -29,6 +33,10 @@ MIN_FURTHER_MEMBERS = 3
 MAX_MOVE_DURATION = 600.0
 MAX_LOST_PEER_CALLS = 64
 ROSTER_FETCH_COUNT = 2
+# Only its monitor is sure to have a link to a gateway. The gateways of further monitors, and those
+# of monitors below version 7, count as up until their reports time out.
+MAX_MONITOR_CALLS = 256
+GATEWAY_CALL_TIMEOUT = 1.0
 
 
 @dataclass
@@ -36,6 +44,7 @@ class Survey:
     wall_time: float
     silent_ids: set[GroupId]  # No member of these has confirmed a leader.
     responsive_names: set[str] = field(default_factory=set)
+    silent_gateways: dict[str, float] = field(default_factory=dict)  # Last seen, by name.
 
 
 class Surveyor:
@@ -48,6 +57,7 @@ class Surveyor:
         self._expiry = -math.inf
         self._layout_version = -1
         self._changed = Signal()
+        endpoint.register(FIND_SILENT_GATEWAYS, self._find_silent_gateways)
 
     async def survey_ring(self) -> Survey:
         """Return a recent result. Calls must not overlap."""
@@ -55,7 +65,11 @@ class Surveyor:
         if now >= self._expiry or layout_version != self._layout_version:
             records = self._range_map.get_records()
             survey = Survey(self._runtime.get_wall_time(), {record.group_id for record in records})
-            await gather_results(self._ask_ranges(survey, records), self._ask_lost_peers(survey))
+            await gather_results(
+                self._ask_ranges(survey, records),
+                self._ask_lost_peers(survey),
+                *(self._ask_monitor(survey, peer) for peer in self._list_monitors(records)),
+            )
             self._survey, self._layout_version = survey, layout_version
             self._expiry = now + RESULT_LIFETIME
         return self._survey
@@ -88,6 +102,40 @@ class Surveyor:
         calls = self._send_probes(survey, [entry.peer for entry in recent], 0)
         waits = [self._roster.fetch_entries(peer, SURVEY_TIMEOUT) for peer in sources]
         await gather_results(*waits, *(_wait_for_call(call) for call in calls))
+
+    def _list_monitors(self, records: tuple[RangeRecord, ...]) -> list[PeerInfo]:
+        entries = self._roster.list_entries()
+        names = {entry.reporter for entry in entries if entry.presence is Presence.UP}
+        monitors = {
+            member.peer.name: member.peer
+            for record in records
+            for member in record.members
+            if member.peer.name in names and member.peer.version >= PROTOCOL_VERSION_7
+        }
+        return list(monitors.values())[:MAX_MONITOR_CALLS]
+
+    async def _ask_monitor(self, survey: Survey, monitor: PeerInfo) -> None:
+        with contextlib.suppress(TopicringError):  # The monitor's own state then decides.
+            call = self._endpoint.call(monitor, FIND_SILENT_GATEWAYS, None, SURVEY_TIMEOUT)
+            survey.silent_gateways.update(await call)
+
+    async def _find_silent_gateways(self, _: None, __: Sender) -> dict[str, float]:
+        gateways = self._roster.list_monitored_gateways()
+        results = await gather_results(*map(self._probe_gateway, gateways))
+        return {
+            peer.name: last_seen
+            for (peer, last_seen), is_running in zip(gateways.items(), results, strict=True)
+            if not is_running
+        }
+
+    async def _probe_gateway(self, peer: PeerInfo) -> bool:
+        if not self._endpoint.is_connected(peer):
+            return False  # Its reports keep the link open.
+        try:
+            await self._endpoint.call(peer, IS_CURRENT, 0, GATEWAY_CALL_TIMEOUT)
+        except CallError:
+            return False
+        return True
 
     def _rank_members(self, record: RangeRecord, count: int) -> list[PeerInfo]:
         endpoint = self._endpoint

@@ -79,6 +79,11 @@ FETCH: Method[FetchRequest, list[RangeRecord]] = Method(
 )
 GET_ROSTER: Method[None, list[RosterEntry]] = Method(253, None, list[RosterEntry], may_forward=True)
 REPORT_PRESENCE: Method[Presence, bool] = Method(254, Presence, bool)
+# Since version 7. The receiver calls the gateways that it monitors, and replies with the wall time
+# of the last report of each one that is silent, by name.
+FIND_SILENT_GATEWAYS: Method[None, dict[str, float]] = Method(
+    220, None, dict[str, float], may_forward=True
+)
 
 
 def compute_fingerprint(record: RangeRecord) -> bytes:

@@ -7,6 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from topicring.curve.interval import KEY_SPACE
+from topicring.health.isolation import list_external_peers
 from topicring.health.member_health import (
     BUSY_LAG,
     DIAL_BACK_TIMEOUT,
@@ -83,7 +84,7 @@ class Doctor:
         findings = findings or [Finding("status", "ok", f"ready, as {status.role}")]
         if self._endpoint.local.is_gateway:  # It stores nothing, and no peer can dial it.
             return [*findings, *await self._check_gateway(), await self._check_cpu()]
-        findings += [*await self._check_network(), *await self._check_nat()]
+        findings += [*await self._check_network(not reason), *await self._check_nat()]
         return [*findings, await self._check_cpu(), *await self._check_disk(), self._check_memory()]
 
     async def _handle_dial_test(self, _: None, sender: Sender) -> DialReport:
@@ -95,13 +96,15 @@ class Doctor:
         )
         if isinstance(small, BaseException):
             return DialReport(str(small), str(large))
-        if small.peer.name != peer.name:
+        if small.peer.credential_name != peer.credential_name:  # Any of its workers may answer.
             return DialReport(f"peer {small.peer.name} answers at that address", str(large))
         return DialReport(None, str(large) if isinstance(large, BaseException) else None)
 
-    async def _check_network(self) -> list[Finding]:
+    async def _check_network(self, is_ready: bool) -> list[Finding]:
         endpoint = self._endpoint
-        peers = endpoint.get_connected_peers()
+        peers = list_external_peers(endpoint, self._membership.replica)
+        if is_ready and not peers:  # It is served by the peers of its own host.
+            peers = endpoint.get_connected_peers()
         peers = [peer for peer in peers if not self._is_behind_same_nat(peer)] or peers
         peers = [peer for peer in peers if peer.host != endpoint.local.host] or peers
         probe_peers = self._runtime.rng.sample(peers, min(PROBE_PEER_COUNT, len(peers)))
@@ -142,9 +145,10 @@ class Doctor:
         links = Finding(
             "links", "ok", f"{len(peers)} are open, to {count} of {len(records)} ranges"
         )
-        if len(peers) == 1:
+        if len({peer.credential_name for peer in peers}) == 1:
             remedy = "add a second peer that this host can reach to --join"
-            links = Finding("links", "warning", f"only {peers[0].name} is reachable; {remedy}")
+            detail = f"only {peers[0].credential_name} is reachable; {remedy}"
+            links = Finding("links", "warning", detail)
         return [links, await self._check_clock(peers[:PROBE_PEER_COUNT])]
 
     def _is_behind_same_nat(self, peer: PeerInfo) -> bool:

@@ -15,6 +15,7 @@ from prometheus_client import (
 )
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
 
+from topicring.health.isolation import list_external_peers
 from topicring.health.liveness import LEADERLESS_AFTER
 from topicring.model.api import QueryStats
 from topicring.model.errors import ERROR_CODES
@@ -176,8 +177,8 @@ class Metrics:
             ("stored_bytes", "Size of the files in the data directory.", status.stored_bytes),
             (
                 "connected_peers",
-                "Other peers with an open link.",
-                len(self._peer.endpoint.get_connected_peers()),
+                "Peers with an open link, except those that share this peer's host.",
+                len(list_external_peers(self._peer.endpoint, self._peer.membership.replica)),
             ),
             ("loop_lag_seconds", "Event loop delay.", monitor.loop_lag),
             (

@@ -39,7 +39,13 @@ def describe_peers(peer: Peer, survey: Survey) -> api.PeerList:
 
 def count_down_peers(peer: Peer) -> int:
     """Unlike `describe_peers`, this includes the peers that are moving to another group."""
-    return sum(entry.presence is Presence.DOWN for entry in peer.gossip.roster.list_entries())
+    endpoint = peer.endpoint
+    # The roster also has the running members of a range without a leader.
+    return sum(
+        not endpoint.is_connected(entry.peer) or endpoint.is_suspected(entry.peer)
+        for entry in peer.gossip.roster.list_entries()
+        if entry.presence is Presence.DOWN
+    )
 
 
 def _describe_members(
@@ -70,6 +76,8 @@ def _describe_entry(
     peer = entry.peer
     if entry.presence is Presence.LEFT:
         return _describe_peer(peer, "left", entry.last_seen)
+    if entry.presence is Presence.UP and peer.name in survey.silent_gateways:
+        return _describe_peer(peer, "down", survey.silent_gateways[peer.name], "gateway")
     # A gateway whose monitor is lost would have reported to another.
     monitor = members.get(entry.reporter)
     if entry.presence is Presence.UP and monitor and monitor.state in ("up", "impaired"):

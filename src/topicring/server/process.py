@@ -162,6 +162,8 @@ class _PeerProcess:
         if not may_hold_copy(self._settings.data_directory):
             raise error
         logger.error("cannot start; retrying in %.0f s: %s", DISK_RETRY_DELAY, error)
+        if self._worker:
+            self._worker.slot.failure = str(error)
 
     def announce_startup(self) -> ExitStack:
         """Answer startup probes until the data directory is open, or the result is closed."""

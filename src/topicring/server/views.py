@@ -10,6 +10,7 @@ from topicring.curve.interval import Interval
 from topicring.health.member_status import list_missing_voters
 from topicring.model import api
 from topicring.model.ring import VOTER_COUNT, RangeRecord
+from topicring.protocol.gossip_messages import Presence
 from topicring.runtime.release import RELEASE_VERSION
 from topicring.server.peer import Peer
 from topicring.transport.frames import MIN_PROTOCOL_VERSION
@@ -34,9 +35,16 @@ def describe_ring(peer: Peer) -> api.Ring:
     versions = {peer.name: peer.version for peer in peers}
     newest_version = max(versions.values(), default=0)
     # No record lists a peer without a group, nor the lower version of a downgraded member.
-    for linked_peer in peer.endpoint.get_connected_peers():
-        if linked_peer.version < versions.get(linked_peer.name, newest_version):
-            versions[linked_peer.name] = linked_peer.version
+    gateways = [
+        entry.peer
+        for entry in peer.gossip.roster.entries.values()
+        if entry.presence is Presence.UP
+        and entry.reporter in versions
+        and entry.peer.name not in versions
+    ]
+    for other_peer in gateways + peer.endpoint.get_connected_peers():
+        if other_peer.version < versions.get(other_peer.name, newest_version):
+            versions[other_peer.name] = other_peer.version
     version_counts = Counter(versions.values())
     return api.Ring(
         ranges,

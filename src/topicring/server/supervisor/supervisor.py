@@ -173,7 +173,7 @@ class _Supervisor:
             peer_listener,
             http_listener,
         )
-        slot.state = WorkerState.STARTING
+        slot.start_time, slot.state = time.monotonic(), WorkerState.STARTING
         self._dispatcher.add_route(
             number, Route(slot, peer_sender, http_sender, worker.is_retiring)
         )

@@ -8,6 +8,7 @@ import time
 from topicring.model.worker_names import MAX_WORKER_COUNT
 
 HEARTBEAT_PERIOD = 0.5
+START_TIMEOUT = 120.0  # A worker whose disk hangs reports no failure.
 _HEARTBEAT_TIMEOUT = 3.0
 _MAX_TEXT_BYTES = 1024
 _MAX_SOCKET_NAME_BYTES = 108
@@ -28,6 +29,7 @@ class WorkerSlot(ctypes.Structure):
         ("state", ctypes.c_int),
         ("is_ready", ctypes.c_bool),
         ("heartbeat_time", ctypes.c_double),
+        ("start_time", ctypes.c_double),
         ("_control_name", ctypes.c_char * _MAX_SOCKET_NAME_BYTES),
         ("_failure", ctypes.c_char * _MAX_TEXT_BYTES),
     )
@@ -43,7 +45,7 @@ class WorkerSlot(ctypes.Structure):
 
     @property
     def failure(self) -> str:
-        """Why the worker last exited; empty once it serves again."""
+        """Why the worker last exited, or cannot start; empty once it serves again."""
         return str(self._failure.decode(errors="ignore"))
 
     @failure.setter
@@ -53,6 +55,11 @@ class WorkerSlot(ctypes.Structure):
     @property
     def is_responsive(self) -> bool:
         return bool(time.monotonic() < self.heartbeat_time + _HEARTBEAT_TIMEOUT)
+
+    @property
+    def is_start_overdue(self) -> bool:
+        is_starting = self.state == WorkerState.STARTING
+        return bool(is_starting and time.monotonic() > self.start_time + START_TIMEOUT)
 
 
 class WorkerTable(ctypes.Structure):

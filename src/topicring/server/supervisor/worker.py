@@ -22,7 +22,12 @@ from topicring.server.peer import Peer
 from topicring.server.settings import ProcessSettings, is_wildcard_host
 from topicring.server.supervisor import directories
 from topicring.server.supervisor.resources import Limits
-from topicring.server.supervisor.table import HEARTBEAT_PERIOD, WorkerState, WorkerTable
+from topicring.server.supervisor.table import (
+    HEARTBEAT_PERIOD,
+    START_TIMEOUT,
+    WorkerState,
+    WorkerTable,
+)
 from topicring.transport.address import parse_address
 from topicring.transport.shared_port import PassedListener
 
@@ -30,6 +35,7 @@ logger = logging.getLogger(__name__)
 
 _CALL_TIMEOUT = 2.0
 _RETIREMENT_RETRY_DELAY = 5.0
+_TRANSITION_REASON = "is starting or stopping"  # The only one that is no fault.
 
 
 class Worker:
@@ -88,7 +94,7 @@ class Worker:
         failures = [
             f"worker {self._get_name(number)} {reason}"
             for number, reason in reasons.items()
-            if slots[number].failure or slots[number].state == WorkerState.SERVING
+            if reason != _TRANSITION_REASON
         ]
         return "; ".join(filter(None, [self._warning.message, *failures])) or None
 
@@ -187,8 +193,10 @@ class Worker:
         for number, slot in self._table.get_used_slots().items():
             if slot.failure:
                 reasons[number] = f"is not running ({slot.failure})"
+            elif slot.is_start_overdue:
+                reasons[number] = f"has been starting for over {START_TIMEOUT:g} s"
             elif slot.state != WorkerState.SERVING:
-                reasons[number] = "is starting or stopping"
+                reasons[number] = _TRANSITION_REASON
             elif not slot.is_responsive:
                 reasons[number] = "does not answer"
         reasons.pop(self.number, None)
