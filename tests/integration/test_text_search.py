@@ -18,7 +18,9 @@ from tests.support.encoder_models import get_model_directory, link_model, requir
 from topicring import AsyncClient, Client, InvalidRequestError, LocalCluster, UnavailableError
 from topicring.cli.demo_text_data import list_text_rows
 from topicring.cli.main import main
+from topicring.cluster.manifest import build_manifest
 from topicring.encoder.encoder import Encoder, load_encoder
+from topicring.model.manifest import MIN_SAMPLE_ROWS
 
 __all__ = ["client"]
 
@@ -102,6 +104,23 @@ async def test_every_interface_returns_the_models_own_nearest(
     second = client.query(first.vector, k=10, after=first.results[-1])
     assert [hit.source for hit in first.results + second.results] == expected
     assert second.vector is None
+
+
+def test_export_moves_to_a_refitted_exchange_with_the_same_encoder(
+    cluster, client, run_command, tmp_path
+):
+    catalog = write_catalog(tmp_path / "catalog.csv", list_text_rows()[:MIN_SAMPLE_ROWS])
+    run_command("import", catalog, *TEXT_OPTIONS)
+    export_path, text = str(tmp_path / "export.parquet"), "how fast are the glaciers melting"
+    run_command("export", "--output", export_path)
+    with LocalCluster(3, encoder=cluster.exchange_dir, sample=export_path) as refitted:
+        run_command("import", export_path, "--url", refitted.urls[0], "--token", refitted.token)
+        with Client(refitted.urls) as new_client:
+            assert new_client.get_exchange().encoder == client.get_exchange().encoder
+            old_hits, new_hits = (c.query(text=text).results for c in (client, new_client))
+    assert [hit.source for hit in new_hits] == [hit.source for hit in old_hits]
+    with pytest.raises(InvalidRequestError, match="as in the exchange"):
+        build_manifest({"encoder": cluster.exchange_dir, "dimensions": 8, "sample": export_path})
 
 
 def test_page_searches_in_words(cluster, client, run_command, tmp_path):

@@ -90,8 +90,9 @@ def add_manifest_options(command: F) -> F:
         click.option(
             "--encoder",
             metavar="MODEL",
-            help="Search in words with this sentence model: a Hugging Face name, or a directory. "
-            "It sets the dimensions, the metric and the topic space.",
+            help="Search in words with this sentence model: a Hugging Face name, a directory, or "
+            "an exchange directory, whose encoder is kept. It sets the dimensions, the metric and "
+            "the topic space.",
         ),
         click.option("--dimensions", type=int, help="Axes of a vector, 2 to 1024.  [default: 16]"),
         click.option("--metric", type=click.Choice(["l2", "cosine"]), help="[default: l2]"),

@@ -5,12 +5,17 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-from topicring.encoder.encoder import create_encoder
+from topicring.encoder.encoder import create_encoder, load_encoder
 from topicring.files.sampling import read_sample_texts
 from topicring.model import api
-from topicring.model.encoder import format_topic_space, validate_text
+from topicring.model.encoder import (
+    EncoderSpec,
+    format_topic_space,
+    validate_text,
+)
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import MAX_SAMPLE_ROWS, MIN_SAMPLE_ROWS, Manifest
+from topicring.trust.authority import AUTHORITY_FILE, Authority
 
 _EXCLUDED_NAMES = ("topic_space", "axis_labels")
 
@@ -23,8 +28,14 @@ def apply_encoder(options: Mapping[str, Any], manifest: Manifest) -> dict[str, A
             "meaning; omit metric, topic_space and axis_labels"
         )
     texts = _read_texts(options, manifest)
-    encoder = create_encoder(options["encoder"])
+    spec = _read_exchange_encoder(options["encoder"])
+    encoder = load_encoder(spec) if spec else create_encoder(options["encoder"])
     dimensions = options.get("dimensions", encoder.dimensions)
+    if spec and dimensions != encoder.dimensions:
+        raise InvalidRequestError(
+            f"dimensions must be {encoder.dimensions}, as in the exchange {options['encoder']}, "
+            f"got {dimensions}; to change them, pass the model {spec.model} as the encoder"
+        )
     if dimensions > encoder.dimensions:
         raise InvalidRequestError(
             f"dimensions must be at most the encoder's {encoder.dimensions}, got {dimensions}"
@@ -32,14 +43,16 @@ def apply_encoder(options: Mapping[str, Any], manifest: Manifest) -> dict[str, A
     if dimensions < encoder.dimensions and texts is None:
         raise InvalidRequestError(
             f"dimensions={dimensions} keeps the principal components of the encoder's "
-            f"{encoder.dimensions}, so it needs typical texts: pass --sample and --text-column"
+            f"{encoder.dimensions}, so it needs typical texts: pass --sample and --text-column. "
+            "To keep the vectors of an existing exchange, pass its directory as the encoder"
         )
     result = dict(options)
     if texts is not None:
         vectors = encoder.embed_texts(texts)
         if dimensions < encoder.dimensions:
             encoder = encoder.fit_projection(vectors, dimensions)
-        result |= {"sample": encoder.project_embeddings(vectors), "dialect": None}
+            vectors = encoder.project_embeddings(vectors)
+        result |= {"sample": vectors, "dialect": None}
     return result | {
         "dimensions": dimensions,
         "metric": "cosine",
@@ -51,11 +64,26 @@ def apply_encoder(options: Mapping[str, Any], manifest: Manifest) -> dict[str, A
 
 def check_encoder_matches(model: str | os.PathLike[str], existing: Manifest) -> None:
     """Compare only the name, because the model's current files may differ from the pinned ones."""
+    if existing.encoder and existing.encoder == _read_exchange_encoder(model):
+        return
     pinned = existing.encoder.model if existing.encoder else None
     if pinned not in (os.fspath(model), os.path.normpath(Path(model).absolute())):
         raise InvalidRequestError(
             f"encoder was fixed at creation as {pinned!r}, and cannot become {os.fspath(model)!r}"
         )
+
+
+def _read_exchange_encoder(model: str | os.PathLike[str]) -> EncoderSpec | None:
+    """Return the encoder of the exchange directory `model`, with its projection; None for a model.
+
+    A projection cannot be fitted again to the same bits, and it names the topic space.
+    """
+    # Unlike `Path.is_file`, it never raises: loading the model reports an unusable path.
+    if not os.path.isfile(Path(model, AUTHORITY_FILE)):  # noqa: PTH113
+        return None
+    if not (spec := Authority.load(Path(model)).manifest.encoder):
+        raise InvalidRequestError(f"encoder is the exchange {model}, which has no encoder")
+    return spec
 
 
 def _read_texts(options: Mapping[str, Any], manifest: Manifest) -> list[str] | None:
