@@ -1,6 +1,6 @@
 # 8.212: a 0.4.0 peer without a group wrote after the upgrade, and `status` omitted it
 
-The writes are fixed. The omission is open at peers without a link to that peer.
+The writes are fixed. The omission was fixed as [10.165](bug-10.165-older-gateway-omitted.md).
 
 - **Found by** a model testing upgrades on 7 real peers.
 - **Symptom.** A 0.4.0 peer fitted no range (`--max-disk 16M`), and the 6 members were upgraded. `status` said "protocol 5 on 6 peers", and `revoke --publisher` succeeded.
@@ -15,7 +15,7 @@ The writes are fixed. The omission is open at peers without a link to that peer.
 - **Failed attempt.** Counting linked peers was meant to make every `status` name it. But a peer without a group gossips only over the links that it has.
   Before its first write, 1 of 6 real members named it in both runs, and 1 of 15 simulated ones.
   Naming it everywhere needs gossip of entries that expire, which neither the range records nor the grow-only sets provide. That was not built.
-- **Test.** `tests/simulation/test_unlisted_older_peers.py`; `test_every_peer_names_an_older_peer_without_a_group` is the strict xfail.
+- **Test.** `tests/simulation/test_unlisted_older_peers.py`.
 - **Attempt to break it.** A model testing upgrades paused a starting 0.4.0 peer while 14 members of 2 ranges finished. Its writes then got 503, it exited with the reason, and it joined after its upgrade.
   A stopped 0.4.0 member that returned within 10 minutes rejoined and wrote. One that returned later exited. No acknowledged write was lost.
   `status` omits an absent member, as documented, so it counted only version 5 while that member kept its group at version 4, for 625 s.

@@ -5,9 +5,7 @@ import os
 import re
 import shutil
 import signal
-import socket
 import subprocess
-import sys
 import threading
 import time
 import urllib.request
@@ -18,6 +16,7 @@ from playwright.sync_api import expect
 
 from tests.support.browser import launch_browser
 from tests.support.cluster_commands import run_command
+from tests.support.host_processes import Gateway
 from tests.support.peer_processes import TIMEOUT, fetch_status
 from tests.support.waiting import wait_until
 from topicring import Client, LocalCluster
@@ -36,24 +35,6 @@ def cluster():
             client.register_many(vectors, [f"s{row}" for row in range(ROW_COUNT)])
         cluster.wait_until_ready()
         yield cluster
-
-
-class Gateway:
-    """It logs every request as slow."""
-
-    def __init__(self, cluster, directory):
-        self.data_directory, self.log_path = directory / "data", directory / "log"
-        credentials_path = directory / "credentials.json"
-        options = "--name", "gateway", "--output", credentials_path
-        run_command("issue-peer", "--exchange-dir", cluster.exchange_dir, *options)
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            address = f"127.0.0.1:{probe.getsockname()[1]}"
-        self.url = f"http://{address}"
-        command = [sys.executable, "-m", "topicring", "serve", "--gateway", "--slow-request-ms=0"]
-        command += ["--data-dir", self.data_directory, "--credentials", credentials_path]
-        command += ["--http-listen", address, "--join", cluster.peers[0].address]
-        with self.log_path.open("ab") as log_file:
-            self.process = subprocess.Popen(command, stderr=log_file)
 
 
 @pytest.fixture(scope="module")

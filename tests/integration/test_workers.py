@@ -4,8 +4,6 @@ import contextlib
 import json
 import os
 import signal
-import subprocess
-import sys
 import urllib.request
 from pathlib import Path
 
@@ -13,39 +11,11 @@ import psutil
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from tests.support.host_processes import NAMES, Host, run_command
 from tests.support.peer_processes import TIMEOUT, fetch_status
 from tests.support.waiting import wait_until
 from topicring import LocalCluster
 from topicring.server.pid_file import find_process, wait_for_exit
-
-NAMES = ["peer-000", "peer-000+2", "peer-000+3"]
-
-
-class Host:
-    def __init__(self, cluster):
-        self.cluster, self.peer, self.process = cluster, cluster.peers[0], None
-        self.log_path = Path(self.peer.log_file)
-
-    def start(self, *options):
-        with self.log_path.open("ab") as log_file:
-            self.process = subprocess.Popen([*self.peer.command, *options], stderr=log_file)
-
-    def wait_for_workers(self):
-        def fetch_ready_workers():
-            workers = (fetch_status(self.peer) or {}).get("workers", [])
-            return [worker["name"] for worker in workers if worker["ready"]] == NAMES and workers
-
-        return wait_until(fetch_ready_workers)
-
-    def run_trust_command(self, *arguments):
-        exchange_directory = Path(self.peer.data_dir).parents[1] / "exchange"
-        address = self.cluster.peers[1].address
-        return run_command(*arguments, "--exchange-dir", exchange_directory, "--via", address)
-
-
-def run_command(*arguments):
-    command = [sys.executable, "-m", "topicring", *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT)
 
 
 def fetch_metric(peer, name):
@@ -66,8 +36,7 @@ def host():
             host.wait_for_workers()
             yield host
         finally:
-            host.process.terminate()
-            host.process.wait(TIMEOUT)
+            host.stop()
 
 
 def test_status_doctor_and_metrics_cover_every_worker(host):
@@ -133,3 +102,16 @@ def test_revocation_covers_every_worker(host):
     result = host.run_trust_command("revoke", "--peer", NAMES[0])
     assert result.returncode == 0, result.stderr
     wait_until(lambda: [w.get("revoked") for w in fetch_status(host.peer)["workers"]] == [True] * 3)
+
+
+def test_one_of_three_hosts_is_refused_a_stop_without_a_wait():
+    with LocalCluster(3) as cluster:
+        host = Host(cluster)
+        cluster.stop_peer(host.peer.name)
+        host.start("--workers", "3")
+        try:
+            host.wait_for_workers()
+            result = run_command("stop", "--data-dir", host.peer.data_dir, "--timeout", "5")
+            assert "Waiting" not in result.stderr and "has only 3 hosts" in result.stderr
+        finally:
+            host.stop()

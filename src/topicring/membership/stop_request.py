@@ -15,8 +15,11 @@ async def request_stop(context: ReplicaContext, replica: Replica | None) -> Stop
     if replica is None:
         return StopDecision(None)
     log, group_id = replica.log, replica.identity.group_id
-    if 0 < len(log.configuration.members) <= COPY_COUNT:
-        reason = f"its group has only {len(log.configuration.members)} members, and needs them all"
+    members = log.configuration.members
+    # The workers of one credential stop together, and have at most one voter.
+    if 0 < (count := len({member.peer.credential_name for member in members})) <= COPY_COUNT:
+        kind = "members" if count == len(members) else "hosts"
+        reason = f"its group has only {count} {kind}, and needs them all"
         return StopDecision(reason, final=True)
     group = GroupCaller(context, group_id, log.list_contacts())
     request = StopRequest(group_id, context.endpoint.incarnation)
