@@ -63,7 +63,7 @@ The warning counts every write that the ring lacks, and not only those known as 
 
 **Wrong guess.** A copy first counted as unchanged if it had the fence's generation and no write at it. On 15 real peers, the balancer moved a boundary soon after the recovery.
 After the undoing, 5 peers advised reverting to the empty range. Deduplication records move with their keys, so they now decide, at the price of replaying a suspected copy once.
-Two false warnings remain, and neither changes anything without a grant: a snapshot past the restored log counts as a write, and so does a chain of two recoveries without a write between them.
+Two false warnings remain, and neither changes anything without a grant: a snapshot past the restored log counts as a write, and so does a chain of two recoveries without a write between them. Bug 10.148 has their later fix.
 
 ## Measured
 

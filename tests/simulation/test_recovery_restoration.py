@@ -175,6 +175,26 @@ def test_keys_that_have_moved_since_they_restarted_empty_are_restored(harness, i
         assert harness.list_stored_keys() == sorted(set(expected_keys))
 
 
+@pytest.mark.parametrize("is_written", [False, True])
+def test_a_chain_of_recoveries_is_named_only_if_it_has_a_write(harness, is_written):
+    @harness.run_test
+    async def run_steps():
+        stopped, neighbours = await harness.start_groups(2)
+        group, operator = format_group(stopped[0]), neighbours[0]
+        await return_after_recovery(harness, operator, stopped)
+        assert list(await collect_notices(harness)) == [group]
+        if is_written:
+            await harness.register_rows(50)
+            await asyncio.sleep(2)
+        slot_names = {m.peer.name for m in operator.replica.log.configuration.get_slots()}
+        voters = [n for n in harness.exchange.nodes.values() if n.name in slot_names]
+        await return_after_recovery(harness, operator, [n for n in voters if n is not operator][:3])
+        await collect_notices(harness)
+        serving_group = format_group(operator)
+        await restore_group(operator, group)
+        assert (serving_group in await collect_notices(harness)) == is_written
+
+
 def test_the_other_keys_of_the_replaced_group_keep_their_writes_under_load(harness):
     @harness.run_test
     async def run_steps():
@@ -221,6 +241,27 @@ def test_only_the_rejected_side_of_a_dispute_is_named_and_it_can_be_restored(
         else:
             assert await collect_notices(harness) == {}
         assert harness.list_stored_keys() == expected_keys
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_a_later_checkpoint_is_named_only_if_it_has_a_later_write(harness, is_written):
+    @harness.run_test
+    async def run_steps():
+        [[stale, *others, leader]] = map(sort_leader_last, await harness.start_groups(1))
+        await harness.register_rows(5)
+        await asyncio.sleep(10)
+        stale.kill()
+        if is_written:
+            await harness.register_rows(1)
+        await leader.process.run(leader.replica.propose(None, 30.0))
+        await asyncio.sleep(10)
+        for node in (leader, *others):
+            await node.process.run(node.replica.log.request_checkpoint())
+        assert leader.drive.image.replica.snapshot.point.index > (
+            stale.drive.image.replica.entries[-1].index
+        )
+        await return_after_recovery(harness, stale, [leader, *others])
+        assert bool(await collect_notices(harness)) == is_written
 
 
 def test_a_recovery_that_lost_nothing_leaves_nothing_to_restore(harness):

@@ -133,6 +133,7 @@ class CopyReader:
                 unwritten_intervals=unwritten_intervals,
                 damaged_row_count=len(unreadable_keys) + replay.omitted_row_count,
                 has_lost_records=replay.has_lost_records,
+                last_write_index=state.last_write_index,
             )
 
     async def find_missing_requests(self, search: RequestSearch) -> list[bool]:

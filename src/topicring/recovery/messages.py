@@ -33,6 +33,7 @@ class StateSummary(msgspec.Struct, array_like=True):
     # Of an inspected log: its unreadable rows, and the logged ones that its replay has to omit.
     damaged_row_count: int = 0
     has_lost_records: bool = False  # Some of its deduplication records are unreadable.
+    last_write_index: int = 0  # Of an inspected log. 0 if unknown, or if there is none.
 
 
 class MemberReport(msgspec.Struct, array_like=True):

@@ -48,6 +48,8 @@ class LogReplay:
         return bool(self._lost_requests)
 
     def apply_command(self, command: DecodedCommand, index: int) -> None:
+        if isinstance(command, Write):
+            self.state.last_write_index = index
         if not (self._lost_requests and isinstance(command, Write)):
             self._apply_command(self.state, command, index)
             return

@@ -42,28 +42,59 @@ def find_lost_copies(
 
 def _has_lost_writes(copy: Copy, owner: Copy, part: Interval, fences: Sequence[Fence]) -> bool:
     """A copy may not know that its last writes were acknowledged, so each one counts."""
-    own = _find_unchanged_source(copy, part, fences) or copy.describe_source(part)
-    sources = trace_sources(own.version.generation, owner, part, fences)
-    if copy.holder.member.is_diverged:  # A later position of its group does not include it.
-        logs = {(source.version.generation, source.position) for source in sources}
-        return (own.version.generation, own.position) not in logs
-    return not all(_includes(source, own) for source in sources)
+
+    def is_lost(own: Restoration) -> bool:
+        sources = trace_sources(own.version.generation, owner, part, fences)
+        if copy.holder.member.is_diverged:  # A later position of its group does not include it.
+            logs = {(source.version.generation, source.position) for source in sources}
+            return (own.version.generation, own.position) not in logs
+        return not all(_includes(s, own) or _has_last_write(s, copy) for s in sources)
+
+    equal_logs = list(_list_unchanged_sources(copy, part, fences)) or [copy.describe_source(part)]
+    return all(map(is_lost, equal_logs))
 
 
-def _find_unchanged_source(
+def _list_unchanged_sources(
     copy: Copy, part: Interval, fences: Sequence[Fence]
-) -> Restoration | None:
-    """Return what a recovery gave the history of `copy` for `part`, if no write has followed."""
-    if (origin := find_origin(fences, copy.version.generation)) is None:
-        return None
-    history = build_histories(fences)[origin.generation]
-    fence = next((f for f in fences if f.generation in history and f.overlaps(part)), None)
-    if fence and any(
-        generation == fence.generation and interval.covers(part)
-        for generation, interval in copy.holder.state.unwritten_intervals
+) -> Iterator[Restoration]:
+    """Yield what each recovery gave the history of `copy` for `part`, back to its last write.
+
+    Each step follows the restored copy, which may be older than the recovery before it.
+    """
+    generation, histories = copy.version.generation, build_histories(fences)
+    while origin := find_origin(fences, generation):
+        history = histories[origin.generation]
+        fence = next((f for f in fences if f.generation in history and f.overlaps(part)), None)
+        if not fence or not any(
+            unwritten_generation == fence.generation and interval.covers(part)
+            for unwritten_generation, interval in copy.holder.state.unwritten_intervals
+        ):
+            return
+        yield (source := fence.find_restoration(part))
+        generation = min(source.version.generation, fence.generation - 1)
+
+
+def _has_last_write(source: Restoration, copy: Copy) -> bool:
+    """Whether `copy` is ahead of `source` only by entries that change no row.
+
+    Its position cannot show that, because a checkpoint hides which entries had a write. Two logs
+    of one history are equal up to an index that both know as acknowledged, and the shorter one is a
+    prefix if they end in the same term.
+    """
+    member, state = copy.holder.member, copy.holder.state
+    if (
+        source.lineage is None
+        or source.group_id != copy.holder.group_id
+        or source.lineage.recoveries != member.lineage.recoveries
+        or source.version.generation != copy.version.generation
+        or state.outgoing
+        or state.incoming
     ):
-        return fence.find_restoration(part)
-    return None
+        return False
+    term, common_index = source.position
+    if term != member.last_position[0]:
+        common_index = min(member.lineage.acknowledged_index, source.lineage.acknowledged_index)
+    return 0 < state.last_write_index <= common_index
 
 
 def _includes(source: Restoration, own: Restoration) -> bool:
