@@ -105,6 +105,18 @@ def test_a_peer_leaves_only_once_the_ring_has_its_lost_writes(harness):
         await holder.process.run(holder.peer.leave())
 
 
+def test_a_peer_does_not_leave_with_a_copy_of_keys_without_an_owner(harness):
+    @harness.run_test
+    async def run_steps():
+        (_, holder, *_), _, _ = await revert_to_stale_copy(harness)
+        for node in harness.exchange.nodes.values():
+            node.kill()
+        holder.start()
+        await asyncio.sleep(CHECK_PERIOD)
+        with pytest.raises(UnavailableError, match=r"quarantine-1 .* no owner that answers"):
+            await holder.process.run(holder.peer.leave())
+
+
 def test_every_copy_of_the_replaced_group_is_quarantined_and_can_be_restored(harness):
     @harness.run_test
     async def run_steps():

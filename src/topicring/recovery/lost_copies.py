@@ -63,8 +63,13 @@ class LostCopyMonitor:
         """Raise if a copy may have writes that the ring lacks. No recovery asks a departed peer."""
         get_time = self._context.runtime.get_time
         deadline = get_time() + DEPARTURE_TIMEOUT
-        await self._check_copies()
-        while self._unowned_names and not self._notices:
+        while True:
+            try:
+                await self._check_copies()
+            except TopicringError as error:  # A retiring worker tries again only after this type.
+                raise UnavailableError(f"cannot check the quarantined copies: {error}") from error
+            if self._notices or not self._unowned_names:
+                break
             if get_time() > deadline:
                 raise UnavailableError(
                     f"{', '.join(self._unowned_names)} in the data directory may be needed for a "
@@ -72,7 +77,6 @@ class LostCopyMonitor:
                     "range, run `topicring recover`, or move the copy elsewhere"
                 )
             await asyncio.sleep(REFRESH_TIMEOUT)
-            await self._check_copies()
         if warning := self.get_warning():
             raise UnavailableError(warning)
 
