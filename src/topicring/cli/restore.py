@@ -31,7 +31,8 @@ def run_restore(
 
     It registers the export's rows under their own publishers, and then deletes the descriptors
     that the export proves absent. Only an administrator can restore other publishers. The limits
-    on deletions are those of `sync`. It exits with 3 if it keeps descriptors for lack of proof.
+    on deletions are those of `sync`. It exits with 3 if the export is incomplete, or if it keeps
+    descriptors for lack of proof.
 
     \b
     Examples:
@@ -46,4 +47,16 @@ def run_restore(
             "Restore a complete export of this exchange, or remove them with `sync` or `delete`.",
             is_error=True,
         )
+    if not reader.publishers.is_administrator:
+        publisher = reader.publishers.token_publisher
+    is_incomplete = reader.has_lost_record or any(
+        record.may_lack_rows(publisher) for record in reader.records.export_records
+    )
+    if is_incomplete:
+        print_line(
+            "PARTIAL RESTORE: the export is incomplete, so the index may lack descriptors that "
+            "existed when it was taken.",
+            is_error=True,
+        )
+    if kept_count or is_incomplete:
         raise click.exceptions.Exit(PARTIAL_EXIT_CODE)

@@ -36,6 +36,12 @@ class ExportRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def is_complete(self) -> bool:
         return not (self.missing_ranges or self.unproven_publishers)
 
+    def may_lack_rows(self, publisher: str | None) -> bool:
+        """Return whether the export may be incomplete for `publisher`, or for any if it is None."""
+        if publisher is None or self.missing_ranges:
+            return not self.is_complete
+        return not {publisher, ANY_PUBLISHER}.isdisjoint(self.unproven_publishers)
+
     def selects_rows(self, publisher: str, source: str) -> bool:
         return self.publisher in (None, publisher) and self.source in (None, source)
 

@@ -189,7 +189,9 @@ def test_restore_that_keeps_descriptors_for_lack_of_proof_exits_with_3(
 ):
     register("alice", "a", LOW_VECTOR)
     path = export_file(**record_changes)
-    assert run_command("restore", path, *options).exit_code == 0
+    result = run_command("restore", path, *options)
+    assert result.exit_code == (0 if "exchange_id" in record_changes else 3)
+    assert "Descriptors kept" not in result.stderr
     register("alice", "later", HIGH_VECTOR)
     result = run_command("restore", path, *ANY_DELETION, *options)
     assert result.exit_code == 3
