@@ -5,6 +5,7 @@ import functools
 import io
 import json
 import re
+from collections.abc import Callable
 from typing import Any
 
 import click
@@ -151,12 +152,14 @@ def run_query(
     except PartialResultError as error:
         answer = error.answer
     is_empty = not (answer.total if isinstance(answer, FacetResponse) else answer.results)
+    topic: dict[str, Any] = {"vector": values, "like": like, "text": text}
     if is_empty and not answer.partial:
-        topic: dict[str, Any] = {"vector": values, "like": like, "text": text}
         may_match = functools.partial(_may_match, client, topic)
         check_literal_values(filters, may_match)
         sample_fields = functools.cache(lambda: _sample_fields(client, topic))
         check_field_names(filters, sample_fields, may_match)
+    if isinstance(answer, QueryResponse) and answer.results:
+        _check_fields(fields, answer.results, lambda: _sample_fields(client, topic))
     if as_json:
         print_json(answer)
     elif isinstance(answer, FacetResponse):
@@ -195,6 +198,20 @@ def _sample_fields(client: Client, topic: dict[str, Any]) -> set[str]:
     except PartialResultError as error:
         answer = error.answer
     return {name for hit in answer.results for name in hit.metadata}
+
+
+def _check_fields(
+    fields: tuple[str, ...], hits: list[Hit], sample_fields: Callable[[], set[str]]
+) -> None:
+    """Refuse a list of keys, or a filter's key. A key may itself contain a comma or a period."""
+    for field in fields:
+        keys = [key.strip().removeprefix("metadata.") for key in field.split(",")]
+        if keys == [field] or any(field in hit.metadata for hit in hits):
+            continue
+        if field not in (known_keys := sample_fields()) and not known_keys.isdisjoint(keys):
+            options = " ".join(f"--fields {key!r}" for key in keys if key)
+            message = f"no result has the metadata key {field!r}; pass {options}"
+            raise click.BadParameter(message, param_hint="--fields")
 
 
 def _parse_after(text: str) -> dict[str, Any]:
