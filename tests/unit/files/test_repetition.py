@@ -2,13 +2,16 @@
 
 import itertools
 import re
+import types
 
 import pytest
 
 from tests.support.client.write_outcomes import proxied_server
 from tests.support.files import HEADER, create_catalog, export_rows
+from tests.support.open_bugs import mark_open_bug
 from topicring.client.sync_client import Client
 from topicring.files import writing
+from topicring.files.limits import WriteLimits
 from topicring.model.errors import QuotaExceededError
 from topicring.protocol.replica_messages import RowOutcome
 
@@ -162,3 +165,29 @@ def test_batch_holds_one_second_of_write_rate(run_command, server, authority, co
     token = authority.issue_token("alice", write_rate=20)
     assert run_command(command, "--token", token, content=create_catalog(50)).exit_code == 0
     assert [charge.row_count for charge in server.coordinator.charges] == [20, 20, 10]
+
+
+@mark_open_bug("10.72: the old rows of one large source look like an omission")
+def test_interrupted_move_of_one_large_source_is_completed(run_command, interrupt_sync):
+    old, new = (HEADER + "".join(f"a,{x},0,{z},\n" for x in range(200)) for z in (1, 2))
+    run_command("sync", content=old)
+    interrupt_sync(new, "register_many", 200)
+    assert run_command("sync", content=new).exit_code == 0, "open bug"
+
+
+@mark_open_bug("10.73: a command cannot read the free capacity of its institution")
+@pytest.mark.parametrize("command", ["import", "sync"])
+def test_run_above_the_institutions_limit_writes_nothing(
+    run_command, server, authority, verifier, monkeypatch, command
+):
+    async def charge_rows(charge, timeout):
+        if len(server.coordinator.rows) + charge.row_count > charge.quota:
+            raise QuotaExceededError("the institution's limit is reached")
+
+    limits = types.SimpleNamespace(max_descriptors=150)
+    monkeypatch.setattr(verifier, "get_limits", lambda institution: limits)
+    monkeypatch.setattr(server.coordinator, "charge_rows", charge_rows)
+    monkeypatch.setattr(WriteLimits, "batch_size", 100)
+    result = run_command(command, content=create_catalog(200))
+    assert result.exit_code == 1 and "limit is reached" in result.stderr
+    assert not server.coordinator.rows, "open bug"

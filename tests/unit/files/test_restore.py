@@ -9,6 +9,7 @@ import pytest
 
 from tests.support.fake_peer import create_intervals, create_record
 from tests.support.files import HEADER, create_catalog, decode_record, export_rows
+from tests.support.open_bugs import mark_open_bug
 from topicring.files.export_record import RECORD_NAME
 
 NAMES = ["a.csv", "a.tsv", "a.jsonl", "a.parquet"]
@@ -385,3 +386,40 @@ def test_record_names_the_origin_and_the_selection(run_command, register, export
 def test_declared_topic_space_does_not_prevent_an_export(export_file):
     path = export_file("--topic-space", "next-model")
     assert decode_record(path.read_text())["topic_space"] == "default"
+
+
+@mark_open_bug("10.71: a partial export cannot tell a source that has moved from a new one")
+def test_partial_restore_keeps_a_source_that_has_left_the_missing_range(
+    run_command, server, register, export_file
+):
+    intervals = create_intervals(2)
+    server.peer.set_records([create_record(*item) for item in enumerate(intervals)])
+    register("alice", "saved", LOW_VECTOR)
+    old_id = register("alice", "moved", HIGH_VECTOR)
+    server.coordinator.unreachable = intervals[1:]
+    path = export_file("--allow-partial")
+    server.coordinator.unreachable = []
+    register("alice", "moved", LOW_VECTOR)
+    assert run_command("delete", old_id).exit_code == 0
+    run_command("restore", path, *ANY_DELETION)
+    assert "alice/moved" in list_sources(run_command), "open bug"
+
+
+@pytest.mark.parametrize(
+    ("record_changes", "options", "exit_code"),
+    [
+        ({"missing_ranges": [{"start": "8" + "0" * 95, "end": None}]}, (), 3),
+        ({"unproven_publishers": ["bob"]}, (), 3),
+        ({"unproven_publishers": ["*"]}, ("--publisher", "alice"), 3),
+        ({"unproven_publishers": ["bob"]}, ("--publisher", "alice"), 0),
+    ],
+)
+def test_restore_of_a_partial_export_into_an_empty_index_exits_with_3(
+    run_command, server, register, export_file, administrator, record_changes, options, exit_code
+):
+    register("alice", "a", LOW_VECTOR)
+    path = export_file(**record_changes)
+    server.coordinator.rows.clear()
+    result = run_command("restore", path, *administrator, *options)
+    assert (result.exit_code, "may lack" in result.stderr) == (exit_code, exit_code == 3)
+    assert list_sources(run_command) == ["alice/a"]
