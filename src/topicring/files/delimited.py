@@ -17,6 +17,7 @@ from topicring.files.formats import InvalidFileError
 from topicring.files.numbers import is_truncated_number, split_list
 from topicring.files.publishers import get_exported_id
 from topicring.files.records import MAX_LINE_LENGTH, TextRecordReader
+from topicring.files.rows import hash_source
 from topicring.files.text_cells import ESCAPE_HINT, TextCellDecoder, has_spaced_delimiter
 
 MAX_HEADER_LINE = 50
@@ -24,6 +25,7 @@ MAX_HEADER_LINE = 50
 _DELIMITERS = ",;\t|"
 _NUMERIC_PATTERN = re.compile(r"[-+0-9.,eE ]+")
 _ADDRESS_PATTERN = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*:\S+")
+_DOI_PATTERN = re.compile(r"10\.[0-9]+/\S+")
 _LINE_BREAK_PATTERN = re.compile(r"\r\n?|\n")
 _REFERENCE_ROW_COUNT = 32  # Enough for `is_truncated_number` with two dimensions.
 _QUOTING_REMEDY = (
@@ -62,9 +64,8 @@ class DelimitedReader(TextRecordReader):
         if all(map(str.isspace, itertools.chain(first_lines, lines))):
             return iter(())
         header, layout = self._find_header(first_lines)
-        self._skip_title_rows(header, layout)
+        self._skip_title_rows(header, layout, first_lines)
         self._header, self._layout = header, layout
-        self.ignores_last_column = not layout.uses_column(len(layout.names) - 1)
         self._header_line = first_lines[header.line_count - 1]
         decoder = self._select_decoder(is_marked_export(self._header_line))
         self._decoder = decoder or CSV_DECODER
@@ -130,16 +131,25 @@ class DelimitedReader(TextRecordReader):
             f"commas, semicolons, tabs or '|' as the delimiter; line 1 is {reprlib.repr(lines[0])}"
         )
 
-    def _skip_title_rows(self, header: _Header, layout: Layout) -> None:
+    def _skip_title_rows(self, header: _Header, layout: Layout, lines: list[str]) -> None:
+        sources = _list_source_cells(lines[: header.line_count - 1], header, layout, 0)
+        sources += (
+            cells[layout.source] for cells in header.preceding_rows if cells[layout.source :]
+        )
+        self.skipped_source_hashes.extend(map(hash_source, sources))
+        body_sources = _list_source_cells(
+            lines[header.line_count :], header, layout, len(layout.names)
+        )
+        example = next(filter(None, body_sources), "")
         for row_number, cells in enumerate(header.preceding_rows, 1):
             self.title_row_count += not _is_empty(cells)
-            if self._is_data_row(cells, header, layout):
+            if self._is_data_row(cells, header, layout, example):
                 raise InvalidFileError(
                     f"row {row_number} has data but precedes the header in row "
                     f"{header.row_number}; move the header above the data"
                 )
         for row_number, cells in enumerate([*header.preceding_rows, header.names], 1):
-            if self._count_quoted_rows(cells, header, layout):
+            if self._count_quoted_rows(cells, header, layout, example):
                 raise InvalidFileError(
                     f"row {row_number}: a quoted cell encloses rows of data; {_QUOTING_REMEDY}"
                 )
@@ -161,9 +171,7 @@ class DelimitedReader(TextRecordReader):
                 if _is_empty(cells):
                     continue
                 decoder.set_row(row_number, cells, row_text)
-                if span > 1 and (
-                    decoder.may_join_rows() or self._count_quoted_rows(cells, header, layout) > 1
-                ):
+                if span > 1 and self._check_quoted_lines(cells, row_text):
                     reason = _describe_merge(self.line_number, span)
                     hint = _QUOTED_TEXT_HINT if layout.text_fields else ""
                     yield row_number, None, f"{reason}; {_QUOTING_REMEDY}{hint}"
@@ -193,14 +201,33 @@ class DelimitedReader(TextRecordReader):
             reason = f"the last number, {number!r}, has fewer digits than the others"
             yield self.row_number, None, f"{reason}; if it is complete, add a line break after it"
 
-    def _is_data_row(self, cells: list[str], header: _Header, layout: Layout) -> bool:
+    def _check_quoted_lines(self, cells: list[str], row_text: str) -> bool:
+        """Record the sources that the lines of a row may hide. Return whether they are rows."""
+        header, layout = self._header, self._layout
+        source = cells[layout.source] if layout.source < len(cells) else ""
+        lines = _LINE_BREAK_PATTERN.split(row_text)
+        sources = _list_source_cells(lines, header, layout, len(layout.names))
+        if source in sources:
+            sources.remove(source)  # Another row of the same source still counts.
+        self.skipped_source_hashes.extend(map(hash_source, sources))
+        return (
+            self._cell_decoder.may_join_rows()
+            or self._count_quoted_rows(cells, header, layout, source) > 1
+        )
+
+    def _is_data_row(self, cells: list[str], header: _Header, layout: Layout, example: str) -> bool:
+        """`example` is a source of the file."""
         if layout.text_fields:
-            return len(cells) == len(layout.names) and _has_source_and_text(cells, header, layout)
+            return len(cells) == len(layout.names) and _has_source_and_text(
+                cells, header, layout, example
+            )
         values = _get_coordinates(cells, layout)
         is_numeric = all(map(_NUMERIC_PATTERN.fullmatch, values))
         return is_numeric and len(values) == self._exchange.dimensions
 
-    def _count_quoted_rows(self, cells: list[str], header: _Header, layout: Layout) -> int:
+    def _count_quoted_rows(
+        self, cells: list[str], header: _Header, layout: Layout, example: str
+    ) -> int:
         """Count the lines of `cells` that would be rows of data, without their quoting.
 
         Two stray quotation marks make one valid row of all the lines between them. The lines of a
@@ -213,7 +240,7 @@ class DelimitedReader(TextRecordReader):
             first, *others = _LINE_BREAK_PATTERN.split(cell)
             lines[-1] += first.split(delimiter) if others else [cell]
             lines += [other.split(delimiter) for other in others]
-        rows = [line for line in lines if self._is_data_row(line, header, layout)]
+        rows = [line for line in lines if self._is_data_row(line, header, layout, example)]
         if layout.text_fields and self._options.dialect:
             return sum(_has_address(row, layout) for row in rows)
         return len(rows)
@@ -237,15 +264,40 @@ def _has_address(cells: list[str], layout: Layout) -> bool:
     return bool(_ADDRESS_PATTERN.fullmatch(cells[layout.source].strip()))
 
 
-def _has_source_and_text(cells: list[str], header: _Header, layout: Layout) -> bool:
-    """A title row has only one of them. In prose, a space follows each comma or semicolon."""
+def _list_source_cells(
+    lines: list[str], header: _Header, layout: Layout, min_cell_count: int
+) -> list[str]:
+    """Return each cell that can be the source of a line, if any other may contain the delimiter."""
+    sources, index, column_count = [], layout.source, len(layout.names)
+    for line in lines:
+        if len(cells := line.split(header.delimiter)) >= min_cell_count:
+            last_index = index and index + max(len(cells) - column_count, 0)
+            sources += cells[last_index if index == column_count - 1 else index : last_index + 1]
+    return [cell.strip().strip('"') for cell in sources]
+
+
+def _mask_words(source: str) -> str:
+    """Return the form of an identifier: "a-0" for ds-17."""
+    return re.sub(r"[^\W_]+", lambda match: "a" if match[0].isalpha() else "0", source.strip())
+
+
+def _has_source_and_text(cells: list[str], header: _Header, layout: Layout, example: str) -> bool:
+    """Return whether the file itself shows that `cells` are a row, and no title or prose.
+
+    Their source must be an address, a DOI, or numbered like `example`. In prose, a space follows
+    each comma or semicolon. No deletion depends on this: see `skipped_source_hashes`.
+    """
     if _has_address(cells, layout):
         return True
+    form = _mask_words(source := cells[layout.source])
+    if not (
+        _DOI_PATTERN.fullmatch(source.strip()) or ("0" in form and form == _mask_words(example))
+    ):
+        return False
     if not has_spaced_delimiter(header.names) and any(cell[:1] == " " for cell in cells[1:]):
         return False
     texts = (cells[index] for index in layout.text_fields.values() if index != layout.source)
-    has_both = bool(cells[layout.source].strip()) and any(map(str.strip, texts))
-    return has_both and not _repeats_header(cells, layout)
+    return any(map(str.strip, texts)) and not _repeats_header(cells, layout)
 
 
 def _repeats_header(cells: list[str], layout: Layout) -> bool:

@@ -27,8 +27,9 @@ MIN_SERIAL_ROW_COUNT = 20_000
 BLOCK_LENGTH = 1 << 20
 MAX_WORKER_COUNT = 8  # With more, the reader's own process is the limit.
 
-# The rows, the counts of rows and of truncated ones, and the advance in row and line numbers.
-_BlockResult = tuple[EncodedRows, int, int, int, int]
+# The rows, the counts of rows and of truncated ones, the advance in row and line numbers, and the
+# block's `skipped_source_hashes`.
+_BlockResult = tuple[EncodedRows, int, int, int, int, bytes]
 
 
 class _Worker:
@@ -119,7 +120,8 @@ def _read_blocks(
             if block := records.take_block(BLOCK_LENGTH):
                 blocks.append(block)
                 start_job(worker)
-            rows, row_count, truncated_row_count, row_advance, line_advance = result
+            rows, row_count, truncated_row_count, row_advance, line_advance, hashes = result
+            records.skipped_source_hashes.frombytes(hashes)
             yield rows._replace(number_offset=records.row_number)
             reader.row_count += row_count
             reader.truncated_row_count += truncated_row_count
@@ -141,7 +143,8 @@ def _read_block(state: bytes, block: list[str]) -> _BlockResult | None:
     if pickle.dumps(reader) != initial_state:
         return None
     counts = reader.row_count, reader.truncated_row_count
-    return rows, *counts, records.row_number, records.line_number
+    hashes = records.skipped_source_hashes.tobytes()
+    return rows, *counts, records.row_number, records.line_number, hashes
 
 
 def _write_message(stream: IO[bytes], message: object) -> None:

@@ -45,6 +45,7 @@ class _ParsedRow(msgspec.Struct, gc=False):
     row: Row  # Without its vector.
     layout: Layout
     coordinates: list[float]  # Unchecked. Empty if the row has a text.
+    is_truncated: bool
 
 
 class DescriptorReader:
@@ -67,6 +68,8 @@ class DescriptorReader:
         self.exchange_id = exchange.exchange_id
         self.row_count = 0
         self.truncated_row_count = 0
+        # Otherwise, a last row that is cut inside that cell can equal the whole row.
+        self.is_last_cell_published = True
         # The first row that has no id, or not the id of its publisher, source and vector.
         self.edited_row_number: int | None = None
         self.publishers = publishers or PublisherResolver("")
@@ -155,7 +158,9 @@ class DescriptorReader:
         _check_dialect(self._options)
         records = self.records.read_records()
         self._numbers = NumberParser(self._options, self.records.has_decimal_points)
-        yield from self._parse_batches(records)
+        for batch in self._parse_batches(records):
+            self.is_last_cell_published = self._is_last_cell_published(batch[-1])
+            yield batch
         self.records.check_file()
         if self._errors and self.records.may_end_mid_row:
             raise self._build_error("the last row has no line break, so the file may be truncated")
@@ -169,6 +174,15 @@ class DescriptorReader:
                 f"{self._missing_columns[name]} {name!r} is not in the file; "
                 f"the unused columns are {self.ignored_columns}"
             )
+
+    def _is_last_cell_published(self, item: _ParsedRow) -> bool:
+        """Return whether the row's vector, metadata or text digest depends on all of that cell."""
+        layout, index = item.layout, len(item.layout.names) - 1
+        if index in layout.text_fields.values():
+            return True
+        names = map(normalize_name, self._options.truncated_fields)
+        is_truncated = item.is_truncated and normalize_name(layout.names[index]) in names
+        return layout.uses_column(index) and not is_truncated
 
     def declare_topic_space(self, client: Client) -> None:
         """Give an undeclared `client` the space of the encoder or the export. Raise if unfit.
@@ -203,12 +217,13 @@ class DescriptorReader:
                     digest = compute_text_digest(self._encoder_digest, text)
                 else:
                     vector = parser.parse_vector(row_number, layout, cells)
+                truncated_count = parser.truncated_row_count
                 if not self._options.is_sample:
                     metadata = parser.parse_metadata(row_number, layout, cells, digest)
                 row = Row(
                     row_number, exported_id, publisher, source, b"", metadata, b"", text, digest
                 )
-                yield _ParsedRow(row, layout, vector)
+                yield _ParsedRow(row, layout, vector, parser.truncated_row_count > truncated_count)
             except CellError as error:
                 self._add_error(row_number, f"row {row_number}, {error}")
 

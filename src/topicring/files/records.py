@@ -6,6 +6,7 @@ import itertools
 import os
 import zlib
 from abc import ABC, abstractmethod
+from array import array
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, BinaryIO
@@ -39,7 +40,6 @@ class RecordReader(ABC):
     title_row_count = 0
     struct_fields: frozenset[str] = frozenset()  # The metadata fields that hold Parquet structs.
     may_end_mid_row = False  # Valid once every record has been read.
-    ignores_last_column = False  # Then a row that is cut inside it equals the whole row.
 
     def __init__(self, stream: BinaryIO, exchange: api.Exchange, options: ReadOptions) -> None:
         raw_stream: Any = stream if stream.seekable() else BlockingReader(stream)
@@ -48,6 +48,8 @@ class RecordReader(ABC):
         self._version = _read_version(self._stream)
         self._exchange = exchange
         self._options = options
+        # Of the cells that would be sources, if title rows and quoted lines were rows of data.
+        self.skipped_source_hashes = array("Q")
         self.export_records: list[ExportRecord] = []  # Concatenated exports have several.
 
     @abstractmethod
@@ -109,7 +111,7 @@ class TextRecordReader(RecordReader):
         """Return all that `read_block` depends on, without the file and the position in it."""
         omitted_names = "_stream", "_content", "_text", "_file_lines", "_lines"
         state = {name: value for name, value in vars(self).items() if name not in omitted_names}
-        return state | {"row_number": 0, "line_number": 0}
+        return state | {"row_number": 0, "line_number": 0, "skipped_source_hashes": array("Q")}
 
     @abstractmethod
     def read_block(self, lines: Iterable[str]) -> Iterator[Record]:

@@ -68,6 +68,10 @@ def convert_published_row(item: api.Descriptor) -> Row:
     return Row(0, item.id, item.publisher, item.source, vector, metadata, identity, "", digest)
 
 
+def hash_source(source: str) -> int:
+    return xxh3_64_intdigest(source.encode("utf-8", "surrogatepass"))
+
+
 def _remove_text_digest(row: Row) -> bytes:
     return row.metadata.replace(row.text_digest.encode(), b"") if row.text_digest else row.metadata
 

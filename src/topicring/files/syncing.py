@@ -19,7 +19,8 @@ from topicring.files.limits import NO_LIMITS, WriteLimits
 from topicring.files.matching import RowMatcher, SourceGroup
 from topicring.files.parallel import read_encoded_rows
 from topicring.files.reader import DescriptorReader
-from topicring.files.spilling import SpilledArray
+from topicring.files.rows import hash_source
+from topicring.files.spilling import Entries, SpilledArray
 from topicring.files.writing import RowWriter
 from topicring.model.errors import InvalidRequestError
 
@@ -72,7 +73,9 @@ class SyncPlan:
         self._names_publishers = publisher != reader.publishers.token_publisher
         self._is_file_empty = not (reader.row_count or reader.records.export_records)
         self._may_end_mid_row = reader.records.may_end_mid_row
-        self._ignores_last_column = reader.records.ignores_last_column
+        self._is_last_cell_published = reader.is_last_cell_published
+        self._skipped_hashes = np.sort(np.array(reader.records.skipped_source_hashes, np.uint64))
+        self._skipped_source: str | None = None  # It would lose a descriptor.
         self._writes = SpilledArray(matcher.file, WRITE_ENTRY, "source")
         self._source_rows = {
             change: SpilledArray(matcher.file, _LOCATION_ENTRY, "location")
@@ -124,14 +127,21 @@ class SyncPlan:
         Also raise if it does not fit the quota.
         """
         # A row that is cut inside its last cell still parses. It equals its published row only if
-        # that cell is ignored.
+        # that cell is not published in full.
         may_be_cut = self._may_end_mid_row and (
-            self._is_last_row_written or self._ignores_last_column
+            self._is_last_row_written or not self._is_last_cell_published
         )
         if may_be_cut and (self.deletion_count or self._is_last_source_published):
             raise SyncRefusedError(
                 "the last row has no line break, so it may be truncated; nothing was written. "
                 "If the file is complete, end it with a line break"
+            )
+        if self._skipped_source is not None:
+            raise SyncRefusedError(
+                f"source {self._skipped_source!r:.200} would lose a descriptor, but a line above "
+                "the header or inside a quoted cell may be its row; nothing was written. Move the "
+                "header above the data, and remove any stray quotation marks. If the line is no "
+                "row, first run `topicring delete --source` for that source"
             )
         if reason := self._describe_excess_deletion():
             sufficient_limit = self.count_sources("withdrawn")
@@ -189,9 +199,22 @@ class SyncPlan:
         self._replacement_count += int(np.count_nonzero(writes["stage"] == Stage.REPLACEMENT))
         self._omitted_count += difference.omitted_count
         self._omitted_topic_count += difference.omitted_topic_count
+        self._skipped_source = self._skipped_source or self._find_skipped_source(writes)
         for write in writes[writes["row"] == self._matcher.last_location]:
             self._is_last_row_written = True
             self._is_last_source_published = write["source"] in group.published.entries["source"]
+
+    def _find_skipped_source(self, writes: Entries) -> str | None:
+        """Return a source that loses more rows than it gets, and that a skipped line may have."""
+        if not len(hashes := self._skipped_hashes):
+            return None
+        is_omitted = np.isin(writes["stage"], (Stage.OMISSION, Stage.SHRINKING_MOVE))
+        locations = writes["published"][is_omitted & (writes["row"] == 0)]
+        for row in self._matcher.file.read_rows(locations):
+            index = hashes.searchsorted(source_hash := np.uint64(hash_source(row.source)))
+            if source_hash in hashes[index : index + 1]:
+                return row.source
+        return None
 
     def _describe_excess_deletion(self) -> str | None:
         max_delete, published_count = self._options.max_delete, self._matcher.published_count

@@ -10,7 +10,7 @@ from topicring.files import parallel, reader
 from topicring.files.formats import InvalidFileError, ReadOptions, ignore_progress
 from topicring.files.publishers import PublisherResolver
 from topicring.files.reader import DescriptorReader
-from topicring.files.rows import RowTable
+from topicring.files.rows import RowTable, hash_source
 from topicring.model import api
 
 EXCHANGE = api.Exchange("test", 2, "l2", (-1, 2), "auto", "default", None)
@@ -120,3 +120,14 @@ def test_real_workers_read_most_blocks_and_may_die(monkeypatch, is_killed):
     assert read_file(monkeypatch, text, "csv", 2) == read_file(monkeypatch, text, "csv", 1)
     assert sum(map(bool, results)) > 15 and results.count(None) == is_killed
     assert all(worker._process.poll() is not None for worker in workers)
+
+
+def test_workers_report_the_sources_inside_quoted_cells(monkeypatch):
+    monkeypatch.setattr(parallel, "_Worker", LocalWorker)
+    monkeypatch.setattr(parallel, "count_cores", lambda: 3)
+    text = HEADER + "".join(f's{index},"A\nt{index},B,C",n,0.5,1\n' for index in range(200))
+    file = DescriptorReader(io.BytesIO(text.encode()), EXCHANGE, ReadOptions("csv"))
+    list(parallel.read_encoded_rows(file, ignore_progress))
+    assert LocalWorker.block_count
+    expected = [hash_source(f"t{index}") for index in range(200)]
+    assert list(file.records.skipped_source_hashes) == expected

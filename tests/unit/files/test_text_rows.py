@@ -43,3 +43,16 @@ def test_title_rows_and_prose_need_no_option():
 def test_dialect_accepts_lines_that_only_resemble_rows():
     content = 'source,text\na,"Ice\n1,000 cores"\n'
     assert read_texts(content, dialect="csv") == {"a": "Ice\n1,000 cores"}
+
+
+@pytest.mark.parametrize("source", ["https://data.example/1", "10.5555/1", "cod", "ds-1", "17"])
+def test_title_row_with_several_cells_is_no_data(source):
+    content = f'Exported,2024-05-01\nVersion 2,final\nsource,text\n{source},"Ice\nSnow,rain"\n'
+    assert read_texts(content) == {source: "Ice\nSnow,rain"}
+
+
+def test_lines_with_the_form_of_the_sources_are_rows():
+    with pytest.raises(InvalidFileError, match="joins lines 2 to 3"):
+        read_texts('source,text\nds-9,"Ice\nds-10,Pipes of 4"\n')
+    with pytest.raises(InvalidFileError, match="precedes the header"):
+        read_texts("ds-9,Ice\nsource,text\nds-10,Wind\n")
