@@ -30,4 +30,4 @@
 In the simulator, every peer of 1 or 2 groups of 4 to 12 asks at once, stops at a random time within its turn, and stays away for up to 60 s,
 while leaders resign every 1 to 15 s. In 63 of 63 seeds, every group kept 3 running voters, and every peer got its turn. With grants ignored, the check fails.
 
-A holder that moves to another group within its 30 s does not take its grant along.
+A holder that moves to another group takes its grant along since [10.169](bugs/bug-10.169-stop-grant-stays-behind.md).

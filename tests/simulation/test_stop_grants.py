@@ -123,3 +123,19 @@ async def test_group_does_not_shrink_below_its_grants(controller):
     assert len(get_voters(controller)) == 5
     await departure
     assert len(get_voters(controller)) == 4
+
+
+@define_script_test(10)
+async def test_grant_follows_its_holder_into_the_new_group_of_a_split(controller):
+    await asyncio.sleep(5)
+    [old_id], nodes = controller.get_group_ids(), list(controller.exchange.nodes.values())
+    holders = await list_granted([node for node in nodes if node not in get_voters(controller)])
+    assert len(holders) == 2
+    await controller.complete_handoff("split", old_id)
+    await asyncio.sleep(10)
+    [new_id] = set(controller.get_group_ids()) - {old_id}
+    others = [node for node in controller.get_voters(new_id) if node not in holders]
+    assert len(others) < 5, "no holder has moved"
+    assert len(others) - len(await list_granted(others)) == COPY_COUNT
+    await asyncio.sleep(2 * GRANT_DURATION)
+    assert len(await list_granted(others)) == 2

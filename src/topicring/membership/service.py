@@ -55,6 +55,7 @@ class MembershipService:
         endpoint.register(membership_messages.GET_FRESH_RECORD, self._handle_record)
         endpoint.register(membership_messages.CLAIM_EDGE, self._handle_claim)
         endpoint.register(membership_messages.REQUEST_STOP, self._handle_stop_request)
+        endpoint.register(membership_messages.TRANSFER_STOP_GRANT, self._handle_stop_notice)
         endpoint.register(GET_CHECKED_FENCES, self._handle_fence_check)
         endpoint.register(IS_CURRENT, self._handle_liveness_probe)
         endpoint.register(
@@ -134,6 +135,15 @@ class MembershipService:
             granter = leader.stop_granter
             return StopReply(await granter.grant_stop(sender.peer.name, request.incarnation))
         return self._replicas.redirect_to_leader(request.group_id)
+
+    async def _handle_stop_notice(
+        self, notice: membership_messages.StopNotice, sender: Sender
+    ) -> StopReply | Redirect:
+        if leader := self._get_leader(notice.group_id):
+            granter = leader.stop_granter
+            await granter.record_grant(sender.peer.name, notice.incarnation, notice.duration)
+            return StopReply(None)
+        return self._replicas.redirect_to_leader(notice.group_id)
 
     async def _handle_member_status(
         self, request: membership_messages.MemberStatusRequest, sender: Sender

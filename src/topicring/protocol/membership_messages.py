@@ -98,6 +98,14 @@ class StopRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     incarnation: int
 
 
+class StopNotice(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """The sender has a grant from its previous group, for `duration` more seconds."""
+
+    group_id: GroupId
+    incarnation: int
+    duration: float
+
+
 class StopReply(msgspec.Struct, array_like=True, tag=1):
     obstacle: str | None  # None if the sender has a grant.
 
@@ -134,6 +142,10 @@ CLAIM_EDGE: Method[ClaimRequest, ClaimReply | Redirect] = Method(
 )
 REQUEST_STOP: Method[StopRequest, StopReply | Redirect] = Method(
     255, StopRequest, StopReply | Redirect
+)
+# Since version 7.
+TRANSFER_STOP_GRANT: Method[StopNotice, StopReply | Redirect] = Method(
+    221, StopNotice, StopReply | Redirect
 )
 # Whether the receiver can open a new connection to the sender.
 DIAL_BACK: Method[None, bool] = Method(66, None, bool)

@@ -13,7 +13,7 @@ from topicring.health.survey import Surveyor
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.membership.reservation import FounderReservation
 from topicring.membership.service import MembershipService
-from topicring.membership.stop_request import request_stop
+from topicring.membership.stop_request import StopRequester
 from topicring.model.api import StopDecision
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
@@ -107,6 +107,7 @@ class Peer:
         self._cleaner = QuarantineCleaner(self._context, self.gossip, self.membership)
         copies = CopyReader(self._context, self.membership)
         self._lost_copies = LostCopyMonitor(self._context, self.gossip, self.membership, copies)
+        self._stop_requester = StopRequester(self._context, lambda: self.membership.replica)
         self.doctor = Doctor(self._context, self.membership, self.get_status)
         self.gossip.roster.find_leaderless_ids = self.find_leaderless_ids
         self.surveyor = Surveyor(runtime, endpoint, self.gossip)
@@ -129,6 +130,7 @@ class Peer:
         self.coordinator.start()
         self._tasks.spawn(self._link_maintainer.run())
         self._tasks.spawn(self._liveness.run())
+        self._tasks.spawn(self._stop_requester.run())
         self._tasks.spawn(self._cleaner.run())
         self._tasks.spawn(self._lost_copies.run())
         self._tasks.spawn(report_read_problems(self.get_status))
@@ -150,7 +152,7 @@ class Peer:
 
     async def request_stop(self) -> StopDecision:
         """Ask the group for this peer's turn to `stop`."""
-        return await request_stop(self._context, self.membership.replica)
+        return await self._stop_requester.request_stop()
 
     async def wait_for_fatal_error(self) -> TopicringError:
         return await self.membership.wait_for_fatal_error()

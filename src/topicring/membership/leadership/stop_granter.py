@@ -32,7 +32,7 @@ class StopGranter:
 
     async def grant_stop(self, name: str, incarnation: int) -> str | None:
         """Return None once the process has a committed grant, or else why it must wait."""
-        replica, log = self._replica, self._replica.log
+        log = self._replica.log
         states = self._reconfigurator.get_states()
         if self._has_recent_grant(name, incarnation):
             return self._find_obstacle(states, name, ())
@@ -49,14 +49,20 @@ class StopGranter:
         # No other task runs from this check until the append.
         if obstacle := self._find_obstacle(confirmed, name, ()):
             return obstacle
+        await self.record_grant(name, incarnation, GRANT_DURATION)
+        logger.info("granted a stop to %s", name)
+        return None
+
+    async def record_grant(self, name: str, incarnation: int, duration: float) -> None:
+        """Log a grant without a check: one that another group gave cannot be withdrawn."""
+        replica = self._replica
         others = [
             grant for grant in list_active_grants(self._context, replica) if grant.name != name
         ]
-        grant = StopGrant(name, incarnation, log.get_voter_time() + GRANT_DURATION)
+        expiry = replica.log.get_voter_time() + min(duration, GRANT_DURATION)
         self._wait_expiries.pop(name, None)
+        grant = StopGrant(name, incarnation, expiry)
         await replica.propose(StopGrants((*others, grant)), CHANGE_TIMEOUT)
-        logger.info("granted a stop to %s", name)
-        return None
 
     def _has_recent_grant(self, name: str, incarnation: int) -> bool:
         now, grants = self._replica.log.get_voter_time(), self._replica.state.stop_grants
