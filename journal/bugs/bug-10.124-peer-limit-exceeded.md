@@ -10,6 +10,8 @@
 
 Removing the excess member at the old one's return was rejected: it would make every restart move a range.
 
+**Wrong guess.** The first version counted every silent member. A tester found that a group of 3 never removes a lost voter before it is replaced, so the range stayed unwritable. The silent members of a group with under 3 reachable ones therefore do not count, and a restart in such a group can add one peer beyond the limit.
+
 **Cost and limits.** The replacement of a lost peer under a new name waits until the old one is removed, usually after 10 minutes, or revoked. Reservations are in memory, so two joins around a change of that leader can still both pass, as can joins through leaders of release 0.6.
 
 **Test.** `tests/simulation/test_peer_limit.py`.

@@ -44,8 +44,8 @@ def test_no_fence_is_published_if_only_the_operators_peer_accepts_the_grant(harn
         check_fence = GrantChecker.check_fence
 
         def skip_operators_check(checker, *arguments):
-            if checker._endpoint.local.name != operator.name:
-                check_fence(checker, *arguments)
+            is_operator = checker._endpoint.local.name == operator.name
+            return grant.request if is_operator else check_fence(checker, *arguments)
 
         monkeypatch.setattr(GrantChecker, "check_fence", skip_operators_check)
         grant = create_grant(operator, await preview_recovery(operator))

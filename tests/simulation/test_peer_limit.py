@@ -69,3 +69,17 @@ async def test_peer_that_waits_for_the_limit_can_leave(controller):
     async with asyncio.timeout(60):
         await waiting.process.run(waiting.peer.leave())
     waiting.decommission()
+
+
+@define_script_test(3, request_rate=0.0)
+async def test_lost_voter_is_replaced_at_the_limit_if_its_group_cannot_write(controller):
+    exchange, [group_id] = controller.exchange, controller.get_group_ids()
+    member, waiting = await start_member_and_waiting_peer(exchange)
+    *_, other = (node for node in controller.get_voters(group_id) if node is not member)
+    await other.process.run(other.peer.leave())
+    other.decommission()
+    await asyncio.sleep(20)
+    assert waiting.replica is None
+    member.decommission()
+    async with asyncio.timeout(60):
+        await exchange.wait_until(lambda: waiting.is_ready)

@@ -18,7 +18,8 @@ from tests.support.simulation.recovery_harness import (
     sort_leader_last,
 )
 from tests.support.simulation.recovery_operator import execute_plan, preview_recovery
-from topicring.model.errors import UnavailableError
+from topicring.model.errors import OutcomeUnknownError, UnavailableError
+from topicring.recovery import procedure, service
 from topicring.replica.row_repair import RowRepairer
 
 
@@ -124,3 +125,28 @@ def test_rows_without_a_readable_copy_need_the_grant_and_are_deleted(harness, ca
         await check_recovered_range(harness, [key for key in keys if key not in lost_keys])
         output = capsys.readouterr().out
         assert all(f"deleting descriptor {key.hex()}" in output for key in lost_keys)
+
+
+@pytest.mark.parametrize("is_operator_older", [False, True])
+def test_founder_deletes_no_row_that_the_grant_does_not_state(
+    harness, monkeypatch, is_operator_older
+):
+    """The operator's peer misses the damage: it has release 0.6, or the damage is later."""
+
+    @harness.run_test
+    async def run_steps():
+        first, second, keys = await lose_majority(harness)
+        for node in (first, second):
+            damage_row(node, 0.5)
+        with monkeypatch.context() as patch:
+            patch.setattr(procedure, "count_damaged_rows", lambda _: {})
+            for module in (procedure, service) if is_operator_older else ():
+                patch.setattr(module, "supports_grant_check", lambda *_: False)
+            with pytest.raises(OutcomeUnknownError, match="unreadable, and the grant states 0"):
+                await harness.recover_ranges(first)
+        report = await preview_recovery(first)
+        await execute_plan(first, report)
+        [count] = report.damaged_counts.values()
+        harness.add_nodes(3)
+        await harness.wait_until(lambda: all(n.is_ready for n in harness.exchange.nodes.values()))
+        assert len(keys) - count <= len(get_keys(first)) < len(keys)

@@ -10,7 +10,7 @@ import xxhash
 
 from topicring.gossip.range_map import RangeMap
 from topicring.model.errors import QuotaExceededError, UnavailableError
-from topicring.model.ring import PeerInfo
+from topicring.model.ring import COPY_COUNT, Member, MemberId, PeerInfo
 from topicring.model.versions import PROTOCOL_VERSION_7
 from topicring.protocol.method import CallError, Method, Sender
 from topicring.replica.context import ReplicaContext
@@ -45,9 +45,18 @@ def check_peer_limit(
         )
 
 
-def list_ring_peers(range_map: RangeMap) -> list[PeerInfo]:
-    records = range_map.get_records()
-    return [member.peer for record in records for member in record.members + record.absent_members]
+def list_counted_peers(range_map: RangeMap, own_members: Iterable[Member] = ()) -> list[PeerInfo]:
+    """Omit the silent members of a group that cannot write: it removes them only once replaced.
+
+    `own_members` may not be in `range_map` yet.
+    """
+    members, exempt_ids = list(own_members), set[MemberId]()
+    for record in range_map.get_records():
+        members += record.members + record.absent_members
+        silent_ids = set(record.load.unreachable_ids)
+        if sum(member.id not in silent_ids for member in record.members) < COPY_COUNT:
+            exempt_ids |= silent_ids
+    return [member.peer for member in members if member.id not in exempt_ids]
 
 
 async def reserve_peer_slot(
@@ -56,7 +65,7 @@ async def reserve_peer_slot(
     """Raise if other groups are admitting the last peers that the limit allows, or may be."""
     records, endpoint = range_map.get_records(), context.endpoint
     if not records or any(
-        p.credential_name == peer.credential_name for p in list_ring_peers(range_map)
+        p.credential_name == peer.credential_name for p in list_counted_peers(range_map)
     ):
         return
     name = peer.institution.encode()
@@ -81,7 +90,7 @@ class PeerSlotReservations:
     def _handle_reservation(self, request: tuple[PeerInfo, int], _: Sender) -> bool:
         (peer, max_peers), now = request, self._context.runtime.get_time()
         self._expiries = {joiner: time for joiner, time in self._expiries.items() if now < time}
-        others = [*list_ring_peers(self._range_map), *self._expiries]
+        others = [*list_counted_peers(self._range_map), *self._expiries]
         check_peer_limit(self._context, peer, max_peers, others)
         self._expiries[peer] = now + RESERVATION_LIFETIME
         return True

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import math
 from collections.abc import AsyncGenerator, Iterable, Iterator
 
 from msgspec.structs import replace
@@ -107,12 +108,14 @@ class CopyReader:
         copies = [copy async for copy in self._load_copies() if copy.identity == identity]
         return max(copies, key=lambda x: describe_stored_copy(x, local).last_position, default=None)
 
-    async def load_state(self, identity: Identity | None) -> RangeState:
+    async def load_state(
+        self, identity: Identity | None, max_lost_count: float = math.inf
+    ) -> RangeState:
         """Return an intact copy of the state with all entries applied: any may be acknowledged."""
         replay, _ = await self._replay_log(identity)
         # The fence of this recovery lists every surveyed peer that may have these rows too.
         peers = (peer for fence in self._membership.fences.fences[:1] for peer in fence.peers)
-        await repair_state(self._context, replay.state, peers)
+        await repair_state(self._context, replay.state, peers, max_lost_count)
         return replay.state
 
     async def inspect_copy(self, identity: Identity, has_rows: bool = True) -> StateSummary:

@@ -7,11 +7,12 @@ damaged file would keep its group from ever getting a second member.
 import contextlib
 import functools
 import logging
+import math
 from collections.abc import Iterable
 
 from topicring.index.segment_file import verify_hot_part
 from topicring.model.batch import DescriptorBatch
-from topicring.model.errors import TopicringError
+from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.keys import split_keys
 from topicring.model.ring import PeerInfo
 from topicring.model.versions import PROTOCOL_VERSION_7
@@ -39,11 +40,15 @@ def verify_segments(content: Content) -> None:
 
 
 async def repair_state(
-    context: ReplicaContext, state: RangeState, peers: Iterable[PeerInfo]
+    context: ReplicaContext,
+    state: RangeState,
+    peers: Iterable[PeerInfo],
+    max_lost_count: float = math.inf,
 ) -> None:
     """Take the unreadable rows from the copies on `peers`, and delete those that none of them has.
 
-    Afterwards, `state` refers to no damaged file. Nothing else may use it meanwhile.
+    Afterwards, `state` refers to no damaged file. Nothing else may use it meanwhile. Raises if it
+    would delete more than `max_lost_count` rows.
     """
     run_in_worker = context.runtime.run_in_worker
     keys = await run_in_worker(functools.partial(find_unreadable_keys, state))
@@ -60,6 +65,12 @@ async def repair_state(
                     missing_keys.difference_update(split_keys(replaced.key_data))
 
     await gather_results(*(fetch_rows(p) for p in peers if p.version >= PROTOCOL_VERSION_7))
+    if len(missing_keys) > max_lost_count:
+        raise UnavailableError(
+            f"{len(missing_keys):,} descriptors of its copy are unreadable, and the grant states "
+            f"{max_lost_count:,}. Upgrade the survivors of release 0.6, and request a new grant "
+            "on an upgraded peer"
+        )
     for key in sorted(missing_keys):
         logger.error("deleting descriptor %s: no reachable copy of it is readable", key.hex())
     lost_keys = b"".join(sorted(missing_keys))

@@ -50,7 +50,7 @@ class GrantChecker:
 
     def check_fence(
         self, signed_grant: SignedGrant, fence: Fence, takeover: Takeover | None = None
-    ) -> None:
+    ) -> RecoveryRequest:
         """Raise `ForbiddenError` unless the grant covers `fence`, and this peer's `takeover`."""
         name, ring_id = self._endpoint.local.name, self._endpoint.ring_id
         roots = self._verifier.roots.add_updates(signed_grant.root_updates)
@@ -63,6 +63,7 @@ class GrantChecker:
                 _check_takeover_scope(grant.request, fence, takeover, name)
         except (UnauthenticatedError, InvalidRequestError, ForbiddenError) as error:
             raise ForbiddenError(f"peer {name} refuses the grant: {error}") from error
+        return grant.request
 
     def _handle_fence_check(self, request: tuple[SignedGrant, Fence], _: Sender) -> bool:
         self.check_fence(*request)

@@ -106,8 +106,9 @@ class RecoveryService:
         self, granted_request: tuple[SignedGrant, messages.TakeoverRequest], sender: Sender
     ) -> bool:
         signed_grant, request = granted_request
-        self._grant_checker.check_fence(signed_grant, request.fence, request.takeover)
-        return await self._accept_takeover(request, sender)
+        granted = self._grant_checker.check_fence(signed_grant, request.fence, request.takeover)
+        max_lost_count = (granted.damaged_counts or {}).get(self._name, 0)
+        return await self._accept_takeover(request, sender, max_lost_count)
 
     async def _handle_older_takeover(
         self, request: messages.TakeoverRequest, sender: Sender
@@ -115,9 +116,11 @@ class RecoveryService:
         """Release 0.6 checks the grant only on the peer that runs `recover`, and sends none."""
         if supports_grant_check(sender.peer, self._context.endpoint.local):
             raise ForbiddenError(f"peer {self._name} refuses a takeover without a grant")
-        return await self._accept_takeover(request, sender)
+        return await self._accept_takeover(request, sender, 0)  # Its grants state no damage.
 
-    async def _accept_takeover(self, request: messages.TakeoverRequest, sender: Sender) -> bool:
+    async def _accept_takeover(
+        self, request: messages.TakeoverRequest, sender: Sender, max_lost_count: int
+    ) -> bool:
         async with self._takeover_lock:
             if request.fence.generation != self._promised_generation:
                 raise self._build_conflict_error()
@@ -127,7 +130,7 @@ class RecoveryService:
             if replica and not self._fences.find_covering(replica):
                 await self._extend_group(replica, request)
             else:
-                await self._create_group(replica, request)
+                await self._create_group(replica, request, max_lost_count)
                 del replica  # It is closed, and only a collection frees its reference cycles.
                 if self._membership.release_memory:
                     await self._membership.release_memory()
@@ -149,10 +152,10 @@ class RecoveryService:
         await self._perform_takeover(request, commit_command)
 
     async def _create_group(
-        self, replica: Replica | None, request: messages.TakeoverRequest
+        self, replica: Replica | None, request: messages.TakeoverRequest, max_lost_count: int
     ) -> None:
         identity = request.copy_identity if isinstance(request, ImportRequest) else request.identity
-        state = await self._copies.load_state(identity)
+        state = await self._copies.load_state(identity, max_lost_count)
         if identity != request.identity and state.handoff:
             # A quarantined copy takes no part in its handoff, even if both groups are live.
             takeover = replace(request.takeover, dead_ids=(state.handoff.source.group_id,))

@@ -22,7 +22,7 @@ from topicring.balancing.placement import (
 from topicring.balancing.spread import count_voter_slots
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
-from topicring.membership.peer_limit import check_peer_limit, list_ring_peers, reserve_peer_slot
+from topicring.membership.peer_limit import check_peer_limit, list_counted_peers, reserve_peer_slot
 from topicring.membership.stop_grants import count_remaining_voters, list_active_grants
 from topicring.model.errors import (
     InvalidRequestError,
@@ -389,7 +389,7 @@ class Reconfigurator:
         """Return the limit of the institution of `member`, or 0."""
         if max_peers := self._context.get_limits(member.peer.institution).max_peers:
             own_members = [*self._log.latest_configuration.members, *self._joiners.values()]
-            others = [*(m.peer for m in own_members), *list_ring_peers(self._range_map)]
+            others = list_counted_peers(self._range_map, own_members)
             check_peer_limit(self._context, member.peer, max_peers, others)
         return max_peers
 
