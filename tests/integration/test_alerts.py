@@ -71,6 +71,8 @@ def test_host_whose_workers_reach_only_each_other_is_isolated(cluster, host, has
         cluster.kill_peer(peer.name)
     wait_until(lambda: has_samples(host.peer.url, alert), interval=1)
     wait_until(lambda: not fetch_status(host.peer)["workers"][0]["ready"])
+    lines = run_command("status", "--url", host.peer.url).stdout.splitlines()
+    assert any(line.startswith(f"{NAMES[0]} ") and "not counted" in line for line in lines)
     findings = json.loads(run_command("doctor", "--data-dir", host.peer.data_dir, "--json").stdout)
     assert [finding["outcome"] for finding in findings if finding["check"] == "links"] == ["failed"]
 

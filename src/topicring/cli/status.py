@@ -241,7 +241,7 @@ def _print_workers(host: Status) -> None:
             worker.name,
             worker.role,
             format_range(worker.range.start, worker.range.end) if worker.range else "-",
-            f"{worker.descriptor_count:,}",
+            "not counted" if _has_uncounted_copy(worker) else f"{worker.descriptor_count:,}",
             "; ".join([worker.unready_reason or "ready", *worker.warnings * (index > 0)]),
         )
         for index, worker in enumerate(host.workers)  # The summary has the first one's warnings.
@@ -251,14 +251,21 @@ def _print_workers(host: Status) -> None:
     print_table(("Worker", "Role", "Range", "Descriptors", "State"), rows, ("Descriptors",))
 
 
+def _has_copy(peer: WorkerStatus) -> bool:
+    return peer.group_id is not None or peer.role == "failed"
+
+
+def _has_uncounted_copy(peer: WorkerStatus) -> bool:
+    return _has_copy(peer) and not (peer.ready or peer.descriptor_count)
+
+
 def _describe_counts(peer: Status, ring: Ring, summary: RingSummary) -> str:
     """Never print 0 for a copy that is not counted, which would invite an operator to delete it."""
-    has_copy = peer.group_id is not None or peer.role == "failed"
-    is_ring_counted = all(map(_is_counted, ring.ranges)) and (ring.complete or not has_copy)
+    is_ring_counted = all(map(_is_counted, ring.ranges)) and (ring.complete or not _has_copy(peer))
     total = f"{summary.descriptor_count:,}"
     if not is_ring_counted:
         total = f"{total} in the counted ranges" if summary.descriptor_count else "not counted"
-    if has_copy and not (peer.ready or peer.descriptor_count):
+    if _has_uncounted_copy(peer):
         return f"{total} (this peer keeps its copy, and counts it once it is ready)"
     return f"{total} ({peer.descriptor_count:,} on this peer)"
 
