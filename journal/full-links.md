@@ -30,9 +30,11 @@ With `AsyncClient` and three URLs, a refused query returned about 15 times. Thos
 | At once, with 1 to 4 s | 252 | 483 |
 | After waiting for half of the timeout, newest first, with 1 to 5 s | 270 | 504 |
 
-Waiting also absorbs a burst, which a refusal with a long `Retry-After` would have failed. For the same reason the window starts at 16 and doubles, instead of having no limit until the first congestion.
+Waiting also absorbs a burst, which a refusal with a long `Retry-After` would have failed. For the same reason the window starts at 16 and grows by half each 50 ms, instead of having no limit until the first congestion.
 
 After the overload, the clients' pending retries are a backlog that only the spare capacity drains. At 62% of the capacity, the ring was as fast as before after 9 s. At 83%, 42% of the answers still took over 0.3 s after 9 to 12 s, and 1% failed. A budget for retries in the clients would shorten that.
+
+The first version grew the window only by the reads in flight at a check. Fast reads end between two polls, so a burst on a fast network entered at about 3,000 a second.
 
 ## Not done
 

@@ -26,6 +26,7 @@ Only the second row's failure was reasoned and not run.
 - **A request's short-lived copies lowered the estimate,** although the budget leaves 32 MiB for them. The second of two equal batches got 413.
 - **A write was charged four times its body.** A lone one of 32 MiB then got 413 under a limit of 530 MiB, where the peak was 346 MiB.
 - **Only bodies seemed to matter.** 1,200 unfinished heads took the peer to 781 MiB.
+- **An upload reserved only its own bytes until it was complete.** Stalled ones then held 306 MiB, over the bound of an existing fault test, although few of them could have run.
 - **Each upload mapped 32 MiB at once.** Under `RLIMIT_DATA`, 16 of them emptied the budget without using a page.
 
 ## Measurements

@@ -191,7 +191,7 @@ def test_full_budget_evicts_only_old_transfers(
     budget.measure_free_bytes()
     stalled = start_upload(server, open_socket, 2_000_001)
     stalled.sendall(b" " * 2_000_000)
-    wait_until(lambda: budget.request_bytes == 2_000_000 - memory_budget.UNCOUNTED_BYTES)
+    wait_until(lambda: budget.request_bytes == 3 * 2_000_000 - memory_budget.UNCOUNTED_BYTES)
     assert server.send_request("POST", "/v1/query", {"vector": [0, 0, 0]}).status == 200
     # Too large to arrive with its headers, in which case there would be no transfer to refuse.
     body = {"descriptors": [{"vector": [0, 0, 0], "source": "s" * 2000}] * 900}

@@ -33,8 +33,9 @@ def check_body_size(byte_count: int, max_bytes: int) -> None:
 
 
 async def receive_body(
-    connection: Connection, request: Request, max_bytes: int, memory: Reservation
+    connection: Connection, request: Request, max_bytes: int, memory: Reservation, expansion: int
 ) -> Body:
+    """Reserve `expansion` times each byte, so that a body which could not run is refused early."""
     body, mapping, byte_count = bytearray(), None, 0
     with memory.open_transfer(connection.abort):
         if request.expects_continue():
@@ -44,7 +45,7 @@ async def receive_body(
                 chunk = await connection.read_body(request)
                 byte_count += len(chunk)
                 check_body_size(byte_count, max_bytes)
-                memory.add_bytes(len(chunk))
+                memory.add_bytes(expansion * len(chunk))
                 body += chunk
                 if byte_count > _MAX_HEAP_BODY_BYTES:
                     # Resource limits count the unused pages of a mapping too.

@@ -273,14 +273,16 @@ class HttpServer:
             declared_bytes = int(request.get_header(b"content-length").lstrip("0") or 0)
             check_body_size(declared_bytes, operation.max_body_bytes)
             # Refuse before the transfer, but hold no admission during it: the client sets its pace.
-            memory = Reservation(self._budget, call.client)
+            memory, expansion = Reservation(self._budget, call.client), 1
             if operation.estimate_demand:
                 demand = operation.estimate_demand(declared_bytes, b"", {})
                 self._admission.check_limits(call.client, demand, self._runtime.get_time())
-                memory.owner = call.client, demand[0]
-                memory.add_bytes(_BODY_EXPANSIONS[operation.kind] * declared_bytes)
+                memory.owner, expansion = (call.client, demand[0]), _BODY_EXPANSIONS[operation.kind]
+                memory.add_bytes(expansion * declared_bytes)
                 memory.release()
-            body = await receive_body(call.connection, request, operation.max_body_bytes, memory)
+            body = await receive_body(
+                call.connection, request, operation.max_body_bytes, memory, expansion
+            )
         except Exception as error:
             self._finish_call(call, error)
         else:
