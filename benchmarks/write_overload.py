@@ -54,7 +54,7 @@ KINDS = {
 
 
 def describe_error(error):
-    return re.sub(r"[0-9a-f]{8,}|\d+", "N", str(error))[-90:]
+    return re.sub(r"[0-9a-f]{8,}|\d+", "N", str(error))[:60]
 
 
 def create_client(client_type, addresses, token, certificate_path):

@@ -222,6 +222,7 @@ class RequestAttempts:
         self._min_attempt_timeout = self._attempt_timeout / 10
         self._min_congested_timeout = min(self._attempt_timeout, timeout / 2) / 2
         self._last_upload: tuple[UploadWindow, int, float] | None = None  # Its bytes and start.
+        self._retry_reserve = timeout / ATTEMPTS_PER_DEADLINE  # To resolve an unknown outcome.
         self._has_turn = False  # `wait_for_turn` has chosen the URL of the next attempt.
         self._url = self._urls[0]  # Of the last attempt.
         self._failure_count = 0
@@ -338,7 +339,8 @@ class RequestAttempts:
         while not session.get_upload_window(self._url).is_open(now, is_urgent, now > start_time):
             delay = max(WINDOW_POLL_SHARE * (now - start_time), MIN_WINDOW_POLL_INTERVAL)
             delay = min(delay, MAX_BACKOFF) * session.rng.uniform(0.5, 1.5)
-            if not self.has_time_for_attempt(delay, is_congested=True):
+            retry_time = 0.0 if is_urgent else self._retry_reserve
+            if not self.has_time_for_attempt(delay + retry_time, is_congested=True):
                 return False
             yield delay
             now = session.clock()
