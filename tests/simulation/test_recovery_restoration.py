@@ -117,6 +117,21 @@ def test_a_peer_does_not_leave_with_a_copy_of_keys_without_an_owner(harness):
             await holder.process.run(holder.peer.leave())
 
 
+def test_a_peer_without_space_beside_its_lost_writes_keeps_them_and_serves_as_a_gateway(harness):
+    @harness.run_test
+    async def run_steps():
+        (_, holder, *_), _, _ = await revert_to_stale_copy(harness)
+        holder.kill()
+        holder.drive.delete_copies("replica")
+        holder.drive.max_bytes = holder.drive.image.count_bytes() + 3000
+        holder.start()
+        await asyncio.sleep(120)
+        status = holder.peer.get_status()
+        assert (status.role, status.unready_reason) == ("gateway", None)
+        assert {"quarantined_copy", "lost_writes"} <= set(status.faults)
+        assert holder.drive.image.quarantined
+
+
 def test_every_copy_of_the_replaced_group_is_quarantined_and_can_be_restored(harness):
     @harness.run_test
     async def run_steps():
