@@ -270,6 +270,8 @@ class BulkWrite:
         try:
             self._session.check_open(self._close_count)
             yield from call.wait_for_turn()
+            if self._has_failed and not batch.attempted:
+                return
             are_cancelled = yield from self._cancel_unknown_rows(call, write.items)
         except TopicringError as error:
             batch.record_error(error)

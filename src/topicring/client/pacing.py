@@ -82,7 +82,7 @@ class UploadWindow:
     """
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # The garbage collector may end an abandoned upload.
         self._max_bytes = math.inf
         self._used_bytes = 0
         self._refusals: list[tuple[float, int]] = []  # A heap of release times, with their bytes.
@@ -108,10 +108,14 @@ class UploadWindow:
         with self._lock:
             self._used_bytes += body_bytes + REQUEST_OVERHEAD_BYTES
 
-    def finish_upload(self, body_bytes: int, start_time: float, now: float, is_saved: bool) -> None:
-        byte_count = body_bytes + REQUEST_OVERHEAD_BYTES
+    def finish_upload(
+        self, body_bytes: int, start_time: float, now: float, status: int | None
+    ) -> None:
+        """`status` is None without a response."""
+        byte_count, is_saved = body_bytes + REQUEST_OVERHEAD_BYTES, status == 200
         with self._lock:
-            if now - start_time >= CONGESTED_DURATION:
+            # A late error shows the outage of one range, which must not delay writes to the others.
+            if now - start_time >= CONGESTED_DURATION and (is_saved or status is None):
                 self._decrease_limit(self._used_bytes, 1.0, start_time, now)
             elif is_saved and 2 * self._used_bytes >= self._max_bytes:
                 self._max_bytes += WINDOW_GROWTH * byte_count

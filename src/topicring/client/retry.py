@@ -360,8 +360,8 @@ class RequestAttempts:
             reply = yield self._build_request(method, target, body)
             return reply
         finally:
-            is_saved = isinstance(reply, HttpResponse) and reply.status == 200
-            window.finish_upload(body_bytes, start_time, clock(), is_saved)
+            status = reply.status if isinstance(reply, HttpResponse) else None
+            window.finish_upload(body_bytes, start_time, clock(), status)
 
     def avoid_peer(self) -> None:
         """Make later attempts and calls prefer another URL than that of the last attempt."""

@@ -15,11 +15,11 @@ from tests.support.client.scripted_replies import (
     create_batch_response,
     create_error,
 )
-from topicring.client import bulk, pacing, procedures
+from topicring.client import bulk, pacing, procedures, settlement
 from topicring.client.effects import HttpRequest, HttpResponse
 from topicring.client.errors import BulkWriteError
 from topicring.client.retry import Session
-from topicring.model.errors import OverloadedError
+from topicring.model.errors import OverloadedError, UnauthenticatedError
 
 OVERLOADED = create_error(OverloadedError, "1")
 
@@ -177,6 +177,39 @@ def test_excess_of_an_overload_waits_in_the_client():
 def test_load_that_fits_never_waits():
     counts = run_open_loop(call_rate=1000, commit_rate=1001, duration=3)
     assert (counts["saved"], counts["waits"]) == (3000, 0)
+
+
+@pytest.mark.parametrize(
+    ("status", "is_open"), [(200, False), (None, False), (503, True), (207, True)]
+)
+def test_outage_of_one_range_does_not_close_the_window(status, is_open):
+    window = pacing.UploadWindow()
+    for _ in range(100):
+        window.start_upload(1000)
+    window.finish_upload(1000, 0.0, 15.0, status)
+    assert window.is_open(15.0, is_urgent=False) == is_open
+
+
+def test_batch_that_waits_for_its_turn_does_not_start_after_another_has_failed():
+    shell = ScriptedShell(create_error(UnauthenticatedError), urls=URLS[0])
+    write = bulk.plan_registration(shell.session, [[1]] * 2, ["a", "b"], None, None, 1, None)
+    first, second = itertools.islice(write.plan_batches(), 2)
+    shell.session.get_upload_window(URLS[0]).record_refusal(1 << 20, 1.0, 0.0, 0.0)
+    assert isinstance(next(second), float)
+    shell.run_procedure(first)
+    shell.run_procedure(second)
+    assert len(shell.requests) == 1
+
+
+def test_write_that_waits_for_its_turn_ends_unsent_at_settle_writes():
+    shell = ScriptedShell(REGISTERED, urls=URLS[0])
+    shell.session.get_upload_window(URLS[0]).record_refusal(1 << 20, 1.0, 0.0, 0.0)
+    write = procedures.register_descriptor(shell.session, [1], "s", None, None)
+    assert isinstance(next(write), float)
+    shell.run_procedure(settlement.settle_writes(shell.session, None))
+    with pytest.raises(OverloadedError):
+        shell.run_procedure(write)
+    assert shell.requests == []
 
 
 def test_window_ends_with_the_congestion():
