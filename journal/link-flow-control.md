@@ -35,3 +35,32 @@ The entry peer reuses the leader's queue class, with "left the link's queue" for
 - **A fixed pause for a member that is behind.** Uploads make every follower slightly late, so the leader's uplink was 85% busy. The pause now ends when the member has caught up: 95%.
 - **"A quarter of the uplink is wasted."** The benchmark's range trained its dictionary between the two phases, and an entry of 50 rows grew from 33 to 40 KB. It now loads 30,000 rows first.
 
+## Results
+
+`benchmarks/write_overload.py`: 5 peers with 10 Mbit/s each way, and 3 `AsyncClient`s that start calls at 3 times the closed loop's rate. One run each, on a shared machine.
+
+| Writes | Capacity, rows a second | Commits under overload | Unknown | New terms |
+|---|--:|--:|--:|--:|
+| Single, 1 KB (2 runs) | 436; 440 | 88%; 86% | 0; 0.06%, before a waiting call kept time for a retry | 0 |
+| Batches of 50 | 446 | 100% | 0 | 0 |
+| The same over plain HTTP, where a refusal needs a cancellation | 432 | 101% | 0 | 0 |
+| Default bulk calls | 470 | 95% | 0 | 0 |
+| Rows of 6 KB | 104 | 103% | 0 | 0 |
+| Rows of 6 KB, 2 followers of 0.6.0 | 96 | 84% | 0 | 0 |
+| Default bulk calls, the leader and 2 followers of 0.6.0 | 333 | 115% | 0 | 0 |
+| Batches of 50, peers and clients of 0.6.0 | 364 | under 1% | 95% | 6 |
+
+On unlimited links, in 3 alternating runs, which include this release's other changes:
+
+| | 0.6.0 | Now |
+|---|--:|--:|
+| A single write through a follower, median | 4.3 to 5.2 ms | 3.4 to 5.4 ms |
+| `register_many` of 60,000 rows of 1 KB, rows a second | 17,200 to 18,500 | 19,500 to 26,900 |
+| CPU of all peers for each such row | 124 to 143 µs | 138 to 142 µs |
+
+## Open
+
+- Under such a load, followers still log that they are impaired, since uploads share their downlinks.
+- A client does not know the ranges. So one congested range also slows its writes to the others.
+- Large frames of one link keep their order, so a page of many megabytes delays the next reply of over 16 KiB.
+- A peer of 0.6.0 gets whole frames, so one large reply to it still delays Raft's frames.
