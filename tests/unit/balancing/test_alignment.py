@@ -56,7 +56,7 @@ def test_ring_aligns_after_a_sorted_load_and_growth(manifest, initial_peer_count
     load_rows(model, is_sorted=True)
     model.add_peers(PEER_COUNT - initial_peer_count)
     # A range whose last alignments found no room may be quiet for the whole backoff.
-    assert model.run_until_stable(MAX_ALIGNMENT_BACKOFF, timeout=900) < 600
+    assert model.run_until_stable(MAX_ALIGNMENT_BACKOFF, timeout=900) < 400
     assert (len(model.ranges), count_misaligned(model)) == (RANGE_COUNT, 0)
     assert model.compute_imbalance() <= 1.25
 
