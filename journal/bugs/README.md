@@ -356,3 +356,124 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 9.53 [A write stalls for over 10 s beside two workers behind an MTU black hole](bug-9.53-black-hole-with-two-workers.md)
 - 9.54 [Two nearly full ranges shift the same rows back and forth](bug-9.54-rows-shift-back-and-forth.md)
 - 9.55 [A range splits and merges again about every 40 s](bug-9.55-regrouping-merge-repeats.md)
+- 10.1 [A restored leader of 3 voters lost acknowledged writes](bug-10.1-restored-leader-loses-writes.md)
+- 10.2 [A lagging voter of 3 confirmed a restored leader](bug-10.2-restored-leader-serves-stale.md)
+- 10.3 [Three restored voters confirmed each other's ids](bug-10.3-restored-majority-keeps-ids.md)
+- 10.4 [A rolled-back leader refused the only intact log for good](bug-10.4-tombstone-at-invented-position.md)
+- 10.5 [A former leader reported the term of entries that it had dropped](bug-10.5-last-term-after-dropped-entries.md)
+- 10.6 [A restored voter drew the same new id twice](bug-10.6-restored-voter-repeats-new-id.md)
+- 10.7 [A member without a group clock counted a restored voter in its polls](bug-10.7-poll-without-group-clock.md)
+- 10.8 [A snapshot from before its id had heard a leader went unnoticed](bug-10.8-snapshot-before-first-leader.md)
+- 10.9 [The holder of a forgotten write gave up its copy, and the range went on without it](bug-10.9-holder-of-forgotten-write-gives-way.md)
+- 10.10 [Two memory snapshots inside the fault model stay undetected](bug-10.10-snapshots-that-stay-undetected.md)
+- 10.11 [One voter's stopped clock hid another's memory snapshot](bug-10.11-stopped-clock-hides-restored-voter.md)
+- 10.12 [A recovery election without an acknowledged write blocked its range and `recover`](bug-10.12-recovery-election-blocks-recover.md)
+- 10.20 [The encoder's libraries reported to their vendors](bug-10.20-library-telemetry.md)
+- 10.21 [Huggingface-hub 1.0 to 1.13 was allowed, and downloaded no model](bug-10.21-hub-version-downloads-nothing.md)
+- 10.22 [A dataset without a description was withdrawn once another linked to it](bug-10.22-linked-dataset-withdrawn.md)
+- 10.23 [Datasets in DCAT-US 3.0's sub-catalogs and series were withdrawn](bug-10.23-nested-data-json.md)
+- 10.24 [Series made up the count of a short listing, and known sources ended the paging](bug-10.24-series-hide-short-listing.md)
+- 10.25 [A catalog's first page passed as the whole](bug-10.25-unread-paging.md)
+- 10.26 [Two datasets with one IRI became one descriptor](bug-10.26-repeated-iri-merges-records.md)
+- 10.27 [A dataset that shifted between pages was missed, with exit code 0](bug-10.27-shifted-dataset-missed.md)
+- 10.28 [One bad record refused a whole catalog](bug-10.28-one-record-refuses-catalog.md)
+- 10.29 [Saved state blocked later harvests](bug-10.29-harvest-state-blocks-next-run.md)
+- 10.30 [A failed probe for CKAN hid a document](bug-10.30-ckan-probe-hides-document.md)
+- 10.31 [Harvested values were mapped by their shape](bug-10.31-harvested-values-misread.md)
+- 10.32 [Schema.org's landing page was the source, although the dataset had an identifier](bug-10.32-landing-page-overrides-identifier.md)
+- 10.33 [A raised token limit was ignored, and a model that needs a prompt was accepted](bug-10.33-model-settings-ignored.md)
+- 10.34 [Two texts with one embedding refused a file](bug-10.34-equivalent-texts-refuse-file.md)
+- 10.35 [`sync --text-column` exceeded its 400 MiB](bug-10.35-text-sync-memory.md)
+- 10.36 [Linked pages cannot always prove, or disprove, an absence](bug-10.36-opaque-pages.md)
+- 10.37 [A publisher's cancellation, after an administrator's, reported an applied write as prevented](bug-10.37-cancellation-after-an-administrators.md)
+- 10.38 [A dataset that moved to a sub-catalog under `hasPart` was withdrawn](bug-10.38-linked-sub-catalog.md)
+- 10.39 [`rel: next` in JSON-LD was neither followed nor a defect](bug-10.39-rel-next-in-json-ld.md)
+- 10.40 [Copied records were merged, and valid ones counted as merged](bug-10.40-merged-records-by-guess.md)
+- 10.41 [Datasets with their own landing pages became invalid for sharing an identifier](bug-10.41-shared-identifier.md)
+- 10.42 [A nested reference by `@id` became a second source](bug-10.42-nested-reference-published-twice.md)
+- 10.43 [CKAN's translations replaced correct keywords and organizations](bug-10.43-ckan-translations.md)
+- 10.44 [A CKAN site that both changed and omitted packages had a live dataset withdrawn](bug-10.44-ckan-omits-and-changes.md)
+- 10.45 [Repairing RDF/XML changed the XML literals of other records](bug-10.45-xml-repair-changes-literals.md)
+- 10.46 [`sync` still withdrew joined or skipped rows, and refused a title row](bug-10.46-text-rows-by-guess.md)
+- 10.47 [`sync` withdrew sources for a file that was cut in a truncated column](bug-10.47-cut-in-truncated-column.md)
+- 10.48 [Restoring an incomplete export into an empty ring exited with 0](bug-10.48-partial-restore-exits-with-0.md)
+- 10.49 [`query --fields title,year` returned no metadata, and no message](bug-10.49-fields-with-a-comma.md)
+- 10.50 [A `words` filter or a stored text of combining marks stalled peers](bug-10.50-quadratic-normalization.md)
+- 10.51 [`words` matched fragments of words](bug-10.51-words-split-at-marks.md)
+- 10.52 [`words` differed between versions of Python](bug-10.52-words-depend-on-python.md)
+- 10.53 [A filter with many alternatives held the members' event loops](bug-10.53-filter-work-charged-late.md)
+- 10.54 [A `time` bound misread some stored times](bug-10.54-stored-times-misread.md)
+- 10.55 [An administrator's cancellation reported an applied write as prevented](bug-10.55-administrator-cancellation.md)
+- 10.56 [`register(text=...)` reported a stored descriptor as refused](bug-10.56-text-registration-error.md)
+- 10.57 [An unproven export replaced a complete backup](bug-10.57-incomplete-export-replaces-backup.md)
+- 10.58 [A proxy in another network namespace could pass for a direct connection](bug-10.58-connection-id-across-namespaces.md)
+- 10.59 [The Python clients stored an infinity as null](bug-10.59-infinity-stored-as-null.md)
+- 10.60 [Facets counted `[2]` and `[2.0]` apart](bug-10.60-facets-split-equal-numbers.md)
+- 10.61 [334 timestamps exceeded the limit of 1,000 listed values](bug-10.61-timestamps-exceed-list-limit.md)
+- 10.62 [The page compared `June` as text, and no period of years as a number](bug-10.62-page-compares-month-as-text.md)
+- 10.63 [Three more steps on users' input were not linear](bug-10.63-superlinear-steps.md)
+- 10.64 [The portal example never cancelled a registration of over 32 dimensions](bug-10.64-portal-skips-wide-cancellation.md)
+- 10.65 [In Python, a date as a bound meant its midnight](bug-10.65-date-bound-is-midnight.md)
+- 10.66 [`delete --publisher` deleted everything, and reported only a refusal](bug-10.66-purge-error-hides-deletions.md)
+- 10.67 [The page's facets disagreed with its list](bug-10.67-page-facets.md)
+- 10.71 [A partial `restore` with `--max-delete` can withdraw a source that has moved](bug-10.71-partial-restore-withdraws-moved-source.md)
+- 10.72 [The repetition of an interrupted `sync` can need `--max-delete`](bug-10.72-repeated-sync-needs-max-delete.md)
+- 10.73 [`import` and `sync` stop half applied at an institution's limit](bug-10.73-institution-limit-stops-a-run.md)
+- 10.80 [A finished write retained its whole batch](bug-10.80-write-cycle-retains-batch.md)
+- 10.81 [A restored entry peer applied writes that it had refused](bug-10.81-restored-entry-peer-applies-refused-write.md)
+- 10.82 [Clients' rows on a slow link cost a range its leader](bug-10.82-rows-delay-raft-frames.md)
+- 10.83 [A default `sync` from a slow site never saved a row](bug-10.83-batch-outlasts-its-attempt.md)
+- 10.84 [The clients' refused writes filled the peers' downlinks](bug-10.84-clients-fill-downlinks.md)
+- 10.100 [Valid requests took a peer far past its memory limit](bug-10.100-requests-exceed-memory.md)
+- 10.101 [A brief shortage of memory made a voter delete its copy](bug-10.101-brief-shortage-deletes-copy.md)
+- 10.102 [A slow joiner exhausted each leader's memory in turn](bug-10.102-slow-joiner-exhausts-leader.md)
+- 10.103 [A handoff under `--max-bandwidth` blocked all batches of its range](bug-10.103-paced-handoff-blocks-batches.md)
+- 10.104 [Unfinished request heads had no limit in total](bug-10.104-unfinished-heads-exceed-memory.md)
+- 10.105 [A peer's capacity ignored its resource limits](bug-10.105-capacity-ignores-rlimits.md)
+- 10.106 [A burst of queries on slow links started a collapse that outlasted it](bug-10.106-query-burst-collapses-slow-links.md)
+- 10.120 [The leader recomputed only 16 ids of a write](bug-10.120-ids-were-sampled.md)
+- 10.121 [Only the operator's own peer checked a recovery's grant](bug-10.121-grant-checked-by-one-peer.md)
+- 10.122 [An administrator token lasted a year, and the guides saved tokens readable by all](bug-10.122-administrator-token-lifetime.md)
+- 10.123 [A gateway that could not dial a leader kept its own quota account](bug-10.123-quota-account-split-by-a-failed-dial.md)
+- 10.124 [Restarts and simultaneous joins exceeded `--max-peers`](bug-10.124-peer-limit-exceeded.md)
+- 10.125 [A replaced ring forgot the institutions' changed limits](bug-10.125-replaced-ring-forgot-limits.md)
+- 10.126 [A ring that was replaced from an early backup kept serving](bug-10.126-ring-replaced-from-a-backup-kept-serving.md)
+- 10.127 [`replace-root --finish` locked out an institution that had not run `renew`](bug-10.127-finish-locked-out-an-institution.md)
+- 10.128 [A revocation came late, or was delivered long after its check](bug-10.128-revocation-came-late.md)
+- 10.129 [`renew` skipped workers and gateways, and a worker preferred a retired root](bug-10.129-renew-skipped-peers.md)
+- 10.130 [A key that release 0.4.0 retired could sign revocations until the next replacement](bug-10.130-retired-key-could-revoke.md)
+- 10.131 [Revoked voters that no informed peer reaches keep serving (partly open)](bug-10.131-revoked-majority-out-of-reach.md)
+- 10.132 [A founder deleted unreadable rows that the grant did not state](bug-10.132-founder-deleted-unstated-rows.md)
+- 10.140 [A recovery needed up to 2.4 times a peer's memory](bug-10.140-recovery-needed-twice-the-memory.md)
+- 10.141 [`leave` removed the only peer with writes that the ring lacked](bug-10.141-leave-hid-lost-writes.md)
+- 10.142 [One read error at a start quarantined an intact copy](bug-10.142-read-error-quarantined-intact-copy.md)
+- 10.143 [A corrupt copy kept its peer from copying the range again](bug-10.143-corrupt-copy-blocked-its-replacement.md)
+- 10.144 [A field index took the reserve, and a range no longer fitted its peers](bug-10.144-field-index-took-the-reserve.md)
+- 10.145 [Without hard links, a range that fitted was never installed](bug-10.145-copy-without-hard-links.md)
+- 10.146 [Repairs could close a replica or copy a range in vain, and restarts starved the scrub](bug-10.146-repairs-and-scrubs.md)
+- 10.147 [`recover --restore` under load could stop the serving group and then refuse](bug-10.147-restore-under-load-stopped-its-range.md)
+- 10.148 [Two false `lost_writes` alerts advised reverting a range](bug-10.148-false-lost-writes-without-a-write.md)
+- 10.160 [A gateway stayed down beside a healthy ring, and said that it was ready](bug-10.160-gateway-keeps-cut-off-partners.md)
+- 10.161 [A gateway reported a ring without any leader as healthy](bug-10.161-gateway-reports-dead-ring-as-healthy.md)
+- 10.162 [A cut-off host with workers raised no alert](bug-10.162-isolated-host-raises-no-alert.md)
+- 10.163 [A worker that could not open its directory reported no fault](bug-10.163-worker-that-cannot-start-reports-no-fault.md)
+- 10.164 [`peers` listed a killed gateway as up for 32 s](bug-10.164-lost-gateway-listed-as-up.md)
+- 10.165 [Most peers' `status` omitted an older peer without a group](bug-10.165-older-gateway-omitted.md)
+- 10.166 [The documented reload ended a container's restarts, and backups waited in memory](bug-10.166-deployment-files.md)
+- 10.167 [An exchange with shortened vectors could not be refitted](bug-10.167-shortened-exchange-cannot-be-refitted.md)
+- 10.168 [On 3 hosts with workers, `stop` waited for its whole timeout](bug-10.168-stop-waits-on-three-hosts.md)
+- 10.169 [A stop grant did not follow its holder to another group](bug-10.169-stop-grant-stays-behind.md)
+- 10.200 [A false `lost_writes` alert after a power cut](bug-10.200-false-lost-writes-after-power-cut.md)
+- 10.201 [`recover` founded a group from a damaged copy](bug-10.201-recovery-keeps-damaged-copy.md)
+- 10.202 [A spent founding ticket returned after a power loss](bug-10.202-spent-ticket-returns.md)
+- 10.203 [The stall detector ended its peer](bug-10.203-stall-detector-ends-peer.md)
+- 10.204 [A peer that left during the model's download exited with 1](bug-10.204-stop-waits-for-download.md)
+- 10.205 [No peer started with conda-forge's zstandard](bug-10.205-zstandard-build.md)
+- 10.206 [The supervisor still crashed if connections arrived during a stop](bug-10.206-supervisor-crashes-during-stop.md)
+- 10.207 [The key commands failed on a file system without hard links](bug-10.207-keys-need-hard-links.md)
+- 10.208 [`sync` withdrew sources for a file that was cut in an ignored column](bug-10.208-sync-truncated-in-ignored-column.md)
+- 10.209 [With `--text-column`, rows were joined, skipped or invented](bug-10.209-text-rows-not-recognized.md)
+- 10.210 [`sync` kept a foreign vector, and deleted that of the text](bug-10.210-copied-text-digest.md)
+- 10.211 [Grouped integers were published as fractions](bug-10.211-grouped-integers-as-fractions.md)
+- 10.212 [A false `lost_writes` alert after a recovery by 0.4.0 or earlier](bug-10.212-false-lost-writes-after-old-recovery.md)
+- 10.213 [The founding ticket stays valid after a ring is founded elsewhere](bug-10.213-ticket-outlives-founding-elsewhere.md)

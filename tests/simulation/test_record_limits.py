@@ -81,7 +81,7 @@ async def check_share(controller, row_count):
 
 @contextlib.contextmanager
 def limit_records(request_count, row_count):
-    """Leave room for that many records, by the voters' memory or by the limits of release 0.5.0."""
+    """Leave room for that many records in the voters' memory."""
 
     def find_free_bytes(space):
         free_count = row_count - space._machine.state.history.row_count

@@ -13,7 +13,7 @@ from topicring.replica.reads.filtered_search import FilteredSearchService
 
 
 async def check_light_client_is_answered(
-    controller, heavy_client_count, light_timeout, heavy_nodes=None, light_node=None
+    controller, heavy_client_count, light_timeout, heavy_nodes=None
 ):
     nodes = heavy_nodes or controller.get_voters(controller.get_group_ids()[0])
 
@@ -37,7 +37,7 @@ async def check_light_client_is_answered(
         clients = itertools.cycle(f"heavy{index}" for index in range(heavy_client_count))
         load = asyncio.gather(*(send_batch(node, next(clients), 20.0) for node in nodes * 50))
         await asyncio.sleep(2.0)
-        answers = await send_batch(light_node or nodes[0], "light", light_timeout)
+        answers = await send_batch(nodes[0], "light", light_timeout)
         await load
     assert all(isinstance(answer, QueryAnswer) and not answer.missing for answer in answers), (
         answers

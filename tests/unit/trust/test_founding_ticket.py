@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 from click.testing import CliRunner
 
+from tests.support.open_bugs import mark_open_bug
 from topicring.cli.main import main
 from topicring.model.errors import InvalidRequestError
 from topicring.trust.authority import Authority
@@ -76,3 +77,14 @@ def test_discarded_ticket_is_synced(authority):
     with mock.patch("os.fsync", lambda descriptor: listings.append(os.listdir(descriptor))):  # noqa: PTH208
         discard_ticket(authority)
     assert listings == [[]]
+
+
+@mark_open_bug("10.213: nothing on this host differs from an exchange without a ring", "NOT RAISE")
+def test_ticket_ends_when_a_copy_of_the_directory_founds_the_ring(authority, tmp_path, monkeypatch):
+    create_ticket(authority)
+    with monkeypatch.context() as other_host:
+        other_host.setenv("XDG_STATE_HOME", str(tmp_path / "other"))
+        assert not check_declarations(authority, None, first_ring=True, replace_ring=False)
+        discard_ticket(authority)
+    with pytest.raises(InvalidRequestError, match="may have a ring"):
+        check_declarations(authority, None, first_ring=False, replace_ring=False)
