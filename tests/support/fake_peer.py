@@ -233,7 +233,7 @@ class FakePeer:
         range_map = RangeMap()
         for record in records:
             range_map.merge_record(record)
-        roster = SimpleNamespace(list_entries=lambda: self.roster_entries)
+        roster = SimpleNamespace(list_entries=lambda: self.roster_entries, entries={})
         self.gossip = SimpleNamespace(
             range_map=range_map, has_shared_sets=True, roster=roster, is_gateway=False
         )
