@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 
 from topicring.model.api import BatchDeleteRequest, BatchRegisterRequest
 from topicring.model.errors import InvalidRequestError, TooLargeError
+from topicring.model.json_structure import warm_up_json_kernels
 from topicring.server.http import decoding
 from topicring.server.http.cursor import decode_cursor, encode_cursor
 
@@ -98,6 +99,7 @@ def test_stray_comma_or_repeated_field_is_refused(body):
 @pytest.mark.parametrize("prefix", [b'{"descriptors":[', b'{"descriptors":[{"vector":['])
 def test_body_of_tiny_values_is_refused_in_bounded_memory(prefix):
     body = prefix + b"0," * (15 << 20)
+    warm_up_json_kernels()  # Their first load takes 16 MiB.
     tracemalloc.start()
     try:
         with pytest.raises(TooLargeError):
