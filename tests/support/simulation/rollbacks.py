@@ -118,6 +118,8 @@ def _has_majority_without(exchange, configuration, node):
 async def _restore_majority(exchange, rng, workload):
     """All members of a group but one voter restart on old disks, under load."""
     images = {node: node.drive.image for node in exchange.nodes.values()}
+    logs = [node.replica.log for node in images if node.replica]
+    old_voter_names = {slot.peer.name for log in logs for slot in log.configuration.get_slots()}
     workload.resume()
     await asyncio.sleep(rng.uniform(1, 15))
     await workload.stop()
@@ -125,7 +127,9 @@ async def _restore_majority(exchange, rng, workload):
     await exchange.wait_until_converged()
     log = rng.choice(list(images)).replica.log
     intact = None
-    while intact is None:  # A destroyed voter keeps its slot until another peer replaces it.
+    # A destroyed voter keeps its slot until another peer replaces it. And the old disks must list
+    # the intact one as a voter, or all of their voters are rolled back, which nothing can detect.
+    while intact is None or intact.name not in old_voter_names:
         intact = exchange.nodes.get(rng.choice(log.configuration.get_slots()).peer.name)
     damaged = [x for x in exchange.get_group_nodes(log.identity.group_id) if x is not intact]
     exchange.counters["fault.old_majority"] += 1
