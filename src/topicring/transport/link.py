@@ -28,7 +28,7 @@ from topicring.transport.calls import (
     resolve_future,
 )
 from topicring.transport.dispatch import Body, Dispatcher
-from topicring.transport.fragments import FragmentAssembler, build_fragment_header
+from topicring.transport.fragments import FragmentAssembler
 from topicring.transport.frames import (
     ERROR,
     FRAGMENT,
@@ -227,9 +227,7 @@ class Link:
             if call.on_sent is not None:
                 call.on_sent()
         if method.has_priority and self._queue is not None:
-            # Appends can fill a link for ever, and must not starve the replies to their writes.
-            self._queue.credit_bytes += len(body)
-            self._send_queued_frames()
+            self._queue.record_overtaking(len(body))
         if not self._unanswered_count:
             self._unanswered_count, self._unanswered_since = 1, now
             return
@@ -352,10 +350,8 @@ class Link:
             return
         self.is_closed = self.is_withdrawn = True
         self._stop_probe()
-        for frame in self._queue.list_small_frames() if self._queue else ():
-            if frame.call is None:  # As if the connection had held it, which sends what it has.
-                self._connection.send_frame(self._build_header(frame) + frame.body)
-        self._discard_queue()
+        if self._queue is not None:
+            self._queue.close()
         self._assembler = None
         self._connection.close()
         self._owner.withdraw_link(self)
@@ -369,62 +365,24 @@ class Link:
         if self._queue is not None:
             self._queue.add_frame(frame)
             return
-        self._queue = SendQueue()
-        self._queue.add_frame(frame)
-        self._owner.backlogged_links[self] = None
-        self._send_queued_frames()
-
-    def _send_queued_frames(self) -> None:
-        if (queue := self._queue) is None:
-            return
-        connection = self._connection
         may_split = not self.is_bulk and self.peer.version >= PROTOCOL_VERSION_7
-        while frame := queue.get_next_frame():
-            if frame.call is not None and frame.call.is_abandoned():
-                self._fail_call(frame.key, "the caller has stopped waiting")
-                if self.is_closed:
-                    return
-                continue
-            part = memoryview(frame.body)[frame.sent_bytes :]
-            if may_split and len(part) > MAX_SMALL_BYTES:
-                part = part[: connection.max_unsent_bytes]
-            if not connection.has_backlog:
-                queue.credit_bytes = 0
-            elif len(part) <= queue.credit_bytes:
-                queue.credit_bytes -= len(part)
-            else:
-                connection.on_drain = self._send_queued_frames
-                return
-            self._send_part(queue, frame, part)
-        self._discard_queue()
+        queue = self._queue = SendQueue(
+            self._connection, may_split, self._issue_header, self._fail_call, self._discard_queue
+        )
+        self._owner.backlogged_links[self] = None
+        queue.add_frame(frame)
+        queue.send_frames()
 
-    def _send_part(self, queue: SendQueue, frame: QueuedFrame, part: memoryview) -> None:
-        connection, offset = self._connection, frame.sent_bytes
-        queue.record_sent_bytes(frame, HEADER_BYTES + len(part))
-        if offset + len(part) < len(frame.body):
-            frame.sent_bytes += len(part)
-            connection.send_frame(build_fragment_header(FRAGMENT, frame.key, offset) + part)
-            return
-        queue.remove_frame(frame.key)
-        prefix = build_fragment_header(LAST_FRAGMENT, frame.key, offset) if offset else b""
-        if (call := frame.call) is not None:
-            # Ids follow the order on the wire, or the receiver would take a late one for a replay.
-            self._last_call_id += 1
-            self._call_table.calls[self._last_call_id] = self._call_table.calls.pop(frame.key)
-        connection.send_frame(prefix + self._build_header(frame) + part)
-        if call is not None and call.on_sent is not None:
-            call.on_sent()
-
-    def _build_header(self, frame: QueuedFrame) -> bytes:
+    def _issue_header(self, frame: QueuedFrame) -> bytes:
+        """Return the header of a frame that leaves the queue now. A request gets its call id."""
         if frame.key >= 0:
             return _pack_header(frame.kind, self._overload.reported_level, frame.key)
-        call_id = 0 if frame.call is None else self._last_call_id
+        if frame.call is None:
+            return _pack_header(frame.kind, frame.method_number, 0)
+        # Ids follow the order on the wire, or the receiver would take a late one for a replay.
+        call_id = self._last_call_id = self._last_call_id + 1
+        self._call_table.calls[call_id] = self._call_table.calls.pop(frame.key)
         return _pack_header(frame.kind, frame.method_number, call_id)
-
-    def _abandon_fragments(self, frame: QueuedFrame | None) -> None:
-        """Have the receiver free what it has of `frame`, which has left the queue unfinished."""
-        if frame is not None and frame.sent_bytes:
-            self.send_control(FRAGMENT)
 
     def _discard_queue(self) -> None:
         self._queue = None
@@ -510,7 +468,7 @@ class Link:
                 self.close("the link was idle")
         elif kind == frames.EXPIRE:
             if self._queue is not None:
-                self._abandon_fragments(self._queue.expire_reply(argument))
+                self._queue.expire_reply(argument)
         elif kind != frames.HELLO:
             raise ProtocolError(f"unknown frame kind {kind}")
 
@@ -521,7 +479,7 @@ class Link:
                 f"the request did not leave the queue for {self.peer.name}: {reason}"
             )
             if self._queue is not None:
-                self._abandon_fragments(self._queue.remove_frame(call_id))
+                self._queue.drop_frame(call_id)
         self._call_table.calls[call_id].fail(error)
         self._remove_call(call_id)
 
