@@ -8,6 +8,6 @@
 
 **Fix.** The founder refuses its takeover if it would delete more rows than the grant states for it, or any for a takeover from release 0.6.
 
-**Limits.** A peer that only exports its copy to another new owner gets no grant, and makes no such check.
+**Limits.** A peer that only exports its copy to another new owner gets no grant. Since bug 10.149, the fence bounds its loss.
 
 **Test.** `test_founder_deletes_no_row_that_the_grant_does_not_state`.

@@ -19,7 +19,8 @@ from tests.support.simulation.recovery_harness import (
 )
 from tests.support.simulation.recovery_operator import execute_plan, preview_recovery
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
-from topicring.recovery import procedure, service
+from topicring.recovery import procedure, quarantine, service
+from topicring.recovery.lost_copies import CHECK_PERIOD
 from topicring.replica.row_repair import RowRepairer
 
 
@@ -33,6 +34,12 @@ def harness(monkeypatch):
     harness = RecoveryHarness(0, monkeypatch, metadata_bytes=4000)
     harness.exchange.monitor.observe_replica = lambda _: None
     return harness
+
+
+async def list_alerting_names(harness):
+    await asyncio.sleep(4 * CHECK_PERIOD)
+    nodes = (node for node in harness.exchange.nodes.values() if node.peer)
+    return {node.name for node in nodes if "lost_writes" in node.peer.get_status().faults}
 
 
 async def lose_majority(harness, is_second_behind=False):
@@ -60,6 +67,7 @@ async def check_recovered_range(harness, expected_keys):
     assert len(nodes) == 5
     for node in nodes:
         assert get_keys(node) == expected_keys and not find_unreadable_keys(node)
+    assert not await list_alerting_names(harness)
     await harness.register_rows(1)
 
 
@@ -150,3 +158,45 @@ def test_founder_deletes_no_row_that_the_grant_does_not_state(
         harness.add_nodes(3)
         await harness.wait_until(lambda: all(n.is_ready for n in harness.exchange.nodes.values()))
         assert len(keys) - count <= len(get_keys(first)) < len(keys)
+
+
+def test_returning_copies_with_the_deleted_rows_alert_stay_and_can_be_restored(
+    harness, monkeypatch
+):
+    monkeypatch.setattr(quarantine.QuarantineCleaner, "_lacks_space", lambda _: True)
+
+    @harness.run_test
+    async def run_steps():
+        [[first, second, *stopped]] = map(sort_leader_last, await harness.start_groups(1))
+        group, keys = f"{first.stored_identity.group_id:016x}", get_keys(first)
+        for node in (first, second):
+            await list_segment_paths(node)
+        harness.destroy_nodes(stopped)
+        await asyncio.sleep(70)
+        for node in (first, second):
+            damage_row(node, 0.5)
+        await harness.recover_ranges(first)
+        assert len(harness.list_stored_keys()) < len(keys)
+        harness.restore_nodes(stopped)
+        assert await list_alerting_names(harness) == {node.name for node in stopped}
+        assert all(node.drive.image.quarantined for node in stopped)
+        await execute_plan(first, await preview_recovery(first, restored_groups=[group]))
+        await harness.wait_until(lambda: all(n.is_ready for n in harness.exchange.nodes.values()))
+        assert harness.list_stored_keys() == keys
+        assert not await list_alerting_names(harness)
+
+
+def test_takeover_deletes_no_row_that_a_peer_had_when_the_fence_was_built(harness):
+    @harness.run_test
+    async def run_steps():
+        first, second, keys = await lose_majority(harness, is_second_behind=True)
+        damage_row(first, 0.3)
+        recovery = asyncio.ensure_future(execute_plan(first, await preview_recovery(first)))
+        await harness.wait_until(lambda: second.peer.membership.fences.fences)
+        second.kill()
+        with pytest.raises(OutcomeUnknownError, match="descriptors of its copy are unreadable"):
+            await recovery
+        second.start()
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        await harness.recover_ranges(first)
+        await check_recovered_range(harness, keys)

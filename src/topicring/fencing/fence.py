@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import msgspec
 
 from topicring.curve.interval import Interval
-from topicring.model.ring import GroupId, PeerInfo
+from topicring.model.ring import GroupId, MemberId, PeerInfo
 from topicring.protocol.raft_state import Lineage, Position
 from topicring.raft.core import rules
 
@@ -18,6 +18,16 @@ class CopyVersion(msgspec.Struct, frozen=True, array_like=True, order=True):
     is_written: bool = True  # Only release 0.5 reads it, to settle rival recoveries by itself.
 
 
+class RowLoss(msgspec.Struct, frozen=True, array_like=True):
+    """The rows of a damaged copy that no surveyed peer could supply."""
+
+    member_id: MemberId  # Of that copy.
+    row_count: int  # Its takeover or export deletes at most this many.
+    checked_names: tuple[str, ...]  # No copy on these peers has any of them.
+    position: Position  # These two are of the copy's log.
+    lineage: Lineage | None
+
+
 class Restoration(msgspec.Struct, frozen=True, array_like=True):
     """The copy from which a recovery has restored `interval`."""
 
@@ -28,6 +38,16 @@ class Restoration(msgspec.Struct, frozen=True, array_like=True):
     position: Position = (0, 0)
     recovery_id: int = 0
     lineage: Lineage | None = None
+    # With it, the fields above name no log, so release 0.6 also keeps the other copies of that log.
+    row_loss: RowLoss | None = None
+
+    def get_whole_log(self) -> "Restoration":
+        """Return what the copy would be without its `row_loss`."""
+        if (loss := self.row_loss) is None:
+            return self
+        return msgspec.structs.replace(
+            self, position=loss.position, lineage=loss.lineage, row_loss=None
+        )
 
     def includes(self, other: "Restoration") -> bool:
         """Whether this copy certainly has every committed write of `other`."""
@@ -94,7 +114,11 @@ class Fence(msgspec.Struct, frozen=True, array_like=True):
         """Combine two copies of one fence, of which an older release may have shortened either."""
         longest = max(
             (self, other),
-            key=lambda fence: (fence.known_generations is not None, fence.survey_time is not None),
+            key=lambda fence: (
+                fence.known_generations is not None,
+                fence.survey_time is not None,
+                any(source.row_loss for source in fence.restorations),
+            ),
         )
         disputes = tuple(sorted({*self.disputes, *other.disputes}))
         return msgspec.structs.replace(longest, disputes=disputes)
@@ -114,6 +138,21 @@ class Fence(msgspec.Struct, frozen=True, array_like=True):
             restoration for restoration in self.restorations if restoration.interval.covers(part)
         )
         return next(sources, Restoration(part, CopyVersion(0, 0)))
+
+    def get_lost_row_count(self, member_id: MemberId) -> int:
+        """Return how many rows this recovery gives up from the copy of that member."""
+        losses = filter(None, (source.row_loss for source in self.restorations))
+        return max((loss.row_count for loss in losses if loss.member_id == member_id), default=0)
+
+    def omit_row_losses(self, peer_name: str) -> "Fence":
+        """Return the fence for that peer's copies, which lack the lost rows if it was checked."""
+        restorations = tuple(
+            source.get_whole_log()
+            if source.row_loss and peer_name in source.row_loss.checked_names
+            else source
+            for source in self.restorations
+        )
+        return msgspec.structs.replace(self, restorations=restorations)
 
     def overrides(self, other: "Fence") -> bool:
         """Whether `other` is void. Between two rivals of release 0.4, the higher one has won."""

@@ -24,12 +24,14 @@ from topicring.protocol.method import Sender
 from topicring.raft.core.forks import build_lineage
 from topicring.raft.core.log import EntryLog
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
-from topicring.recovery.damage import repair_state, verify_segments
+from topicring.recovery.damage import fetch_unreadable_rows, repair_state, verify_segments
 from topicring.recovery.messages import (
+    COUNT_LOST_ROWS,
     FETCH_CHUNK,
     FETCH_COPY_ROWS,
     ChunkRequest,
     Import,
+    LossReport,
     MemberReport,
     RequestSearch,
     StateSummary,
@@ -62,6 +64,7 @@ class CopyReader:
         self._inspection_lock = asyncio.Lock()  # A survey inspects all copies of a peer at once.
         context.endpoint.register(FETCH_CHUNK, self._handle_chunk_request)
         context.endpoint.register(FETCH_COPY_ROWS, self._handle_row_request)
+        context.endpoint.register(COUNT_LOST_ROWS, self._handle_loss_request)
 
     def get_replica(self) -> Replica | None:
         return self._membership.replica or self._membership.fenced_replica
@@ -113,9 +116,11 @@ class CopyReader:
     ) -> RangeState:
         """Return an intact copy of the state with all entries applied: any may be acknowledged."""
         replay, _ = await self._replay_log(identity)
-        # The fence of this recovery lists every surveyed peer that may have these rows too.
-        peers = (peer for fence in self._membership.fences.fences[:1] for peer in fence.peers)
-        await repair_state(self._context, replay.state, peers, max_lost_count)
+        # Other copies count as redundant unless the fence states a loss, so it bounds that too.
+        fences = self._membership.fences.fences[:1]
+        stated_count = sum(f.get_lost_row_count(identity.member_id) for f in fences if identity)
+        peers = (peer for fence in fences for peer in fence.peers)  # All that may have these rows.
+        await repair_state(self._context, replay, peers, min(max_lost_count, stated_count))
         return replay.state
 
     async def inspect_copy(self, identity: Identity, has_rows: bool = True) -> StateSummary:
@@ -238,7 +243,20 @@ class CopyReader:
             self._exports[successor] = chunks
         return chunk
 
+    async def _handle_loss_request(
+        self, request: tuple[Identity, list[PeerInfo]], _: Sender
+    ) -> LossReport:
+        identity, peers = request
+        replay, _sample = await self._replay_log(identity)
+        missing_keys, names = await fetch_unreadable_rows(self._context, replay.state, peers)
+        if replay.omitted_row_count:  # Any other copy may have applied those.
+            names = [self._context.endpoint.local.name]
+        return LossReport(len(missing_keys) + replay.omitted_row_count, names)
+
     async def _handle_row_request(self, keys: bytes, _: Sender) -> list[bytes]:
+        if self._membership.is_copy_inaccessible:  # A reply would say that it lacks the rows.
+            raise UnavailableError(f"peer {self._context.endpoint.local.name} cannot read its disk")
+
         async def read_rows(state: RangeState) -> bytes:
             return await self._context.runtime.run_in_worker(export_readable_rows(state, keys))
 

@@ -112,6 +112,11 @@ class RequestSearch(msgspec.Struct, array_like=True, forbid_unknown_fields=True)
     samples: list[dict[bytes, int]]  # The `committed_requests` of other logs of its group.
 
 
+class LossReport(msgspec.Struct, array_like=True):
+    row_count: int  # Those that a takeover would delete or omit.
+    checked_names: list[str]  # The peers that have none of them.
+
+
 SURVEY_PEER: Method[SurveyRequest, SurveyReply] = Method(61, SurveyRequest, SurveyReply)
 # Returns the state that results from applying the member's whole log.
 INSPECT_COPY: Method[Identity, StateSummary] = Method(62, Identity, StateSummary)
@@ -126,3 +131,7 @@ FIND_MISSING_REQUESTS: Method[RequestSearch, list[bool]] = Method(83, RequestSea
 # Takes concatenated keys. Returns a batch of their readable rows for each copy on the receiver.
 # Needs protocol version 7.
 FETCH_COPY_ROWS: Method[bytes, list[bytes]] = Method(84, bytes, list[bytes], is_bulk=True)
+# Tries to repair a damaged copy from these peers, and changes nothing. Needs protocol version 7.
+COUNT_LOST_ROWS: Method[tuple[Identity, list[PeerInfo]], LossReport] = Method(
+    180, tuple[Identity, list[PeerInfo]], LossReport
+)

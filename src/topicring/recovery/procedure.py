@@ -16,6 +16,7 @@ from topicring.fencing.fence import (
     CopyVersion,
     Fence,
     Restoration,
+    RowLoss,
     find_open_disputes,
     list_dispute_ids,
 )
@@ -44,6 +45,7 @@ from topicring.recovery.grant_check import (
     supports_grant_check,
 )
 from topicring.recovery.messages import (
+    COUNT_LOST_ROWS,
     INSPECT_COPY,
     TAKE_OVER,
     TAKE_OVER_IMPORTS,
@@ -122,6 +124,7 @@ class RecoveryProcedure:
         # As in phase 1 of Paxos: this survey either sees a concurrent takeover or prevents it.
         survey, plan, absent, report = await create_granted_plan(generation)
         fence = _build_fence(survey, plan, generation, report.survey_time)
+        fence = await self._record_row_losses(fence, plan, survey)
         await self._request_fence_checks(signed_grant, fence, survey)
         logger.warning("recovering %s at generation %d", list(fence.intervals), generation)
         has_new_copy = await self._publish_fence(fence, survey, absent.ignored_names)
@@ -185,6 +188,29 @@ class RecoveryProcedure:
         if range_map.is_complete:
             names |= {peer.name for peer in peers} - {peer.name for peer in listed}
         return names
+
+    async def _record_row_losses(self, fence: Fence, plan: Plan, survey: Survey) -> Fence:
+        """A copy that loses rows must not pass for its whole log, which an absent peer may have."""
+        peers = [peer for peer in fence.peers if peer.name in survey.replies]
+        restorations = list(fence.restorations)  # Those of the choices come first.
+        for index, choice in enumerate(plan.choices):
+            if choice.copy and choice.copy.holder.state.damaged_row_count:
+                member, source = choice.copy.holder.member, restorations[index]
+                report = await self._context.endpoint.call(
+                    member.peer, COUNT_LOST_ROWS, (member.identity, peers), COPY_TIMEOUT
+                )
+                if report.row_count:
+                    loss = RowLoss(
+                        member.identity.member_id,
+                        report.row_count,
+                        tuple(report.checked_names),
+                        source.position,
+                        source.lineage,
+                    )
+                    restorations[index] = replace(
+                        source, position=(0, 0), lineage=None, row_loss=loss
+                    )
+        return replace(fence, restorations=tuple(restorations))
 
     async def _request_fence_checks(
         self, signed_grant: SignedGrant, fence: Fence, survey: Survey

@@ -29,6 +29,7 @@ def is_redundant(
     """`fences` are in descending order of generation, and `replies` are from distinct peers."""
     if origin is CopyOrigin.DIVERGED:
         return False
+    fences = [fence.omit_row_losses(holder.name) for fence in fences]
     owners = list_owners(reply.member for reply in replies if reply.member)
     intervals = [*(owner.interval for owner in owners), *list_fence_intervals(fences)]
     later_logs = [owner.describe_source(owner.interval) for owner in owners]

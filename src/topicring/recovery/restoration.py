@@ -42,6 +42,7 @@ def find_lost_copies(
 
 def _has_lost_writes(copy: Copy, owner: Copy, part: Interval, fences: Sequence[Fence]) -> bool:
     """A copy may not know that its last writes were acknowledged, so each one counts."""
+    fences = [fence.omit_row_losses(copy.holder.name) for fence in fences]
 
     def is_lost(own: Restoration) -> bool:
         sources = trace_sources(own.version.generation, owner, part, fences)
@@ -70,7 +71,8 @@ def _list_unchanged_sources(
             for unwritten_generation, interval in copy.holder.state.unwritten_intervals
         ):
             return
-        yield (source := fence.find_restoration(part))
+        source = fence.find_restoration(part)
+        yield from (source, source.get_whole_log())
         generation = min(source.version.generation, fence.generation - 1)
 
 
