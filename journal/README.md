@@ -31,6 +31,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [The rebuilt storage, writes and queries, on larger rings](rebuild-at-scale.md)
 - [Where the time goes](where-time-goes.md)
 - [Time bounds compare instants](time-bounds.md)
+- [One rule for words](word-rule.md)
 
 ## Writes
 
@@ -66,6 +67,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Read leases: failover time, and leases under bulk load](read-leases.md)
 - [No read returns a write from 2 disks](reads-from-three-disks.md)
 - [Three clocks, or none](three-clocks.md)
+- [Matching logs without a clock](log-digests.md)
 
 ## Storage
 
@@ -118,6 +120,9 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [A bounded topology](topology.md)
 - [Proxies, gateways and NAT](gateways.md)
 - [Limiting the bandwidth of copies](bandwidth-limit.md)
+- [Shedding reads on a full link](full-links.md)
+- [Flow control on links](link-flow-control.md)
+- [One memory budget](memory-budget.md)
 
 ## Trust
 
@@ -136,6 +141,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Fixed dialects instead of guessing](file-dialects.md)
 - [Starting 1,000 peers on one host](local-launcher.md)
 - [The Python clients](python-client.md)
+- [What proves that a harvested dataset is gone](harvest-withdrawals.md)
 
 ## Testing and audits
 

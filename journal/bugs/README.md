@@ -453,6 +453,7 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.146 [Repairs could close a replica or copy a range in vain, and restarts starved the scrub](bug-10.146-repairs-and-scrubs.md)
 - 10.147 [`recover --restore` under load could stop the serving group and then refuse](bug-10.147-restore-under-load-stopped-its-range.md)
 - 10.148 [Two false `lost_writes` alerts advised reverting a range](bug-10.148-false-lost-writes-without-a-write.md)
+- 10.149 [After a recovery from a damaged copy, intact copies raised no alert, and were deleted](bug-10.149-no-alert-after-a-damaged-recovery.md)
 - 10.160 [A gateway stayed down beside a healthy ring, and said that it was ready](bug-10.160-gateway-keeps-cut-off-partners.md)
 - 10.161 [A gateway reported a ring without any leader as healthy](bug-10.161-gateway-reports-dead-ring-as-healthy.md)
 - 10.162 [A cut-off host with workers raised no alert](bug-10.162-isolated-host-raises-no-alert.md)
