@@ -10,4 +10,4 @@
 - **Remains.** A key from a clock that is ahead by about the snapshot's age (from 12 s less to 5 s more) still passes. Another peer's monotonic clock would be a better witness, but needs periodic calls.
   A request that was still unread in the snapshot of a peer without other writes, whose wall clock is then corrected, counts as one that a proxy has held: it undoes no later key, but may apply.
 - **Cost.** An entry peer whose clock is over 1 s behind a range's voters answers `outcome_unknown` once for that range, if the key is over 12 s old by their clocks. A leader's queue holds a write for at most 12 s, whatever its `timeout_ms`.
-- **Test.** `test_entry_peer_that_resumes_from_a_snapshot_starts_no_earlier_write`.
+- **Test.** `test_entry_peer_that_resumes_from_a_snapshot_starts_no_earlier_write`. The test after it, which is expected to fail, has a key from such a clock.

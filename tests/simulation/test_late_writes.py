@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.script import define_script_test, run_script
 from topicring.coordinator.source_deletion import SourceSelector
 from topicring.coordinator.writes import SupersededError
@@ -36,9 +37,9 @@ class Writer:
         self.key = controller.get_interval(own_id).start
         self.renew_request_id()
 
-    def renew_request_id(self):
+    def renew_request_id(self, lead=0.0):
         runtime = self.leader.peer.runtime
-        self.request_id = generate_request_id(runtime.get_wall_time(), runtime.rng)
+        self.request_id = generate_request_id(runtime.get_wall_time() + lead, runtime.rng)
 
     async def delete_key(self, timeout=5.0, is_abandoned=None):
         coordinator = self.node.peer.coordinator
@@ -253,6 +254,15 @@ async def test_coordinator_whose_clock_is_behind_still_writes(controller):
 def test_entry_peer_that_resumes_from_a_snapshot_starts_no_earlier_write(
     timeout, is_wall_clock_corrected, is_by_source
 ):
+    resume_entry_peer(timeout, is_wall_clock_corrected, is_by_source)
+
+
+@mark_open_bug("10.81: such a key looks recent", match="the old deletion")
+def test_restored_entry_peer_starts_no_write_whose_key_is_ahead_by_the_snapshots_age():
+    resume_entry_peer(15.0, is_wall_clock_corrected=False, is_by_source=False, key_lead=15.0)
+
+
+def resume_entry_peer(timeout, is_wall_clock_corrected, is_by_source, key_lead=0.0):
     """Stopped clocks leave its memory as a snapshot does, whose later answers are forgotten."""
 
     async def script(controller):
@@ -264,7 +274,7 @@ def test_entry_peer_that_resumes_from_a_snapshot_starts_no_earlier_write(
         selector = SourceSelector(*controller.client.origins[writer.key])
         with controller.partition_nodes([node], others):
             await asyncio.sleep(0.5 if is_by_source else 10)
-            writer.renew_request_id()
+            writer.renew_request_id(key_lead)
             request_id = add_request_scope(writer.request_id, selector.publisher)
             deletion = asyncio.ensure_future(
                 node.process.run(coordinator.delete_source(selector, request_id, timeout))
@@ -277,7 +287,7 @@ def test_entry_peer_that_resumes_from_a_snapshot_starts_no_earlier_write(
         assert not deletion.done()
         node.host.resume()
         [result] = await asyncio.gather(deletion, return_exceptions=True)
-        assert is_by_source or isinstance(result, OutcomeUnknownError)
+        assert is_by_source or isinstance(result, OutcomeUnknownError), "the old deletion ran"
         await asyncio.sleep(5)
         assert await controller.client.get_descriptor(writer.key, writer.leader)
         await controller.update_key(writer.key, node)
