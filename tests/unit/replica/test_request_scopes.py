@@ -99,5 +99,6 @@ def test_cancellations_in_any_order_report_the_writes_of_their_scope(is_registra
         group.apply_command(build_scoped_write(build_write(1, ROWS.take(range(4)))))
         for publisher in publishers:
             outcomes = group.apply_command(build_scoped_write(cancellation, publisher))
-            is_conflict = [outcome == RowOutcome.CONFLICT for outcome in outcomes]
-            assert is_conflict == [publisher != "bob"] * 4 + [False] * 6, publishers
+            other_outcome = RowOutcome.FORBIDDEN if is_registration else RowOutcome.ABSENT
+            expected = other_outcome if publisher == "bob" else RowOutcome.CONFLICT
+            assert list(outcomes) == [expected] * 4 + [RowOutcome.ABSENT] * 6, publishers
