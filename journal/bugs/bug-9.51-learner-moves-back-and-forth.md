@@ -9,4 +9,5 @@
   Afterwards 5 of 500 took over 300 s; with capacities that are only published, as in the simulator, 0 of 500 did.
 - **Open.** Of those 5, one exchanged voters for 500 s. In the other 4, one or more learners were sent to a range that exceeded its own voters' capacity, and returned every 20 to 70 s.
   The balancer accepts a learner with 90% of the group's capacity; the model's joiner, like the real one, requires room for the range. It was not tried on real peers.
-- **Test.** `test_region_move_does_not_undo_a_move_for_the_spread`.
+- **Test.** `test_region_move_does_not_undo_a_move_for_the_spread`. For the open part, `test_learner_is_not_sent_repeatedly_to_a_range_that_it_cannot_hold`, an expected failure.
+  It passes if `min_member_capacities` is at least the range's size.

@@ -8,4 +8,5 @@
   3. `plan_regrouping` finds no learner for the exchange that would undo this, and proposes `ReleaseMembers`, which merges the two groups.
   4. The large voters are promoted again, the ring lacks a range, and range 0 gathers the same kind of learners.
 - **Not examined.** Whether a credential or the spread excludes each of the other learners in step 3; whether further peers end the cycle. No fix was tried.
-- **Test.** None. `python -m tests.simulation --seeds 1001042 --log` shows the first cycle between seconds 129 and 159.
+- **Test.** `test_regrouping_merge_is_not_repeated`, an expected failure in the ring model, from a search of random rings of workers. It passes if every credential may vote.
+  The seed now draws another scenario, which passes.

@@ -4,6 +4,7 @@ import asyncio
 from unittest import mock
 
 from tests.support.memory_budgets import fix_budget
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.health_steps import get_key, get_voters, register_batch
 from tests.support.simulation.interface import Shaper
 from tests.support.simulation.limit_steps import set_available_memory
@@ -138,3 +139,18 @@ async def test_handoff_aborts_if_its_captured_writes_do_not_fit(controller):
     )
     assert state.interval == interval
     assert not leader.peer.get_status().handoff_count
+
+
+@mark_open_bug("10.234: a fixed limit bounds the unsynced entries, and not the budget")
+@define_script_test(5, **ROWS)
+async def test_follower_with_a_hanging_disk_keeps_its_log_within_the_budget(controller):
+    leader, *_, follower = get_voters(controller)
+    with fix_budget(BUDGET_BYTES):
+        measure_budgets(controller)
+        follower.drive.hang_writes()
+        for _ in range(100):
+            assert await register_batch(controller, leader)
+        await asyncio.sleep(2.0)
+        log_bytes = follower.peer.runtime.memory_budget.log_bytes
+        follower.drive.resume_writes()
+    assert log_bytes < BUDGET_BYTES, "open bug"
