@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.simulation.faults import DEFAULT_FAULTS
+from tests.support.simulation.gateways import add_gateway
 from tests.support.simulation.mistaken_recovery import MISTAKEN_RECOVERY
 from tests.support.simulation.rollbacks import ROLLBACK_FAULTS
 from tests.support.simulation.run import apply_load, run_scenario, start_ring
@@ -63,6 +64,18 @@ def test_rollbacks_beyond_the_fault_model_lose_nothing(name):
     options = {"peer_count": 7, "founder_fraction": 0.0, "duration": 15.0, "request_rate": 3.0}
     scenarios = (generate_scenario(x, faults=(), recovery_fault=name, **options) for x in range(3))
     assert sum(run_scenario(scenario).counters[f"fault.{name}"] for scenario in scenarios) > 0
+
+
+def test_gateway_gets_new_seeds_before_the_service_check_of_second_group():
+    async def run_script(exchange):
+        await start_ring(exchange)
+        add_gateway(exchange, seeds=["p0.invalid:6999"])  # As if p0 had moved to another port.
+        async with apply_load(exchange):
+            await exchange.wait_until_converged()
+
+    options = {"peer_count": 7, "founder_fraction": 0.0, "request_rate": 1.0}
+    scenario = generate_scenario(0, faults=(), recovery_fault="second_group", **options)
+    assert run_scenario(scenario, script=run_script).counters["queries.complete"] > 0
 
 
 @pytest.mark.parametrize("seed", [51, 55])

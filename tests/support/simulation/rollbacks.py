@@ -8,6 +8,7 @@ import contextlib
 from unittest import mock
 
 from tests.support.simulation.election_operator import attempt_election
+from tests.support.simulation.gateways import check_gateways
 from tests.support.simulation.history import ViolationError
 from tests.support.simulation.memory_snapshot import CLOCK_MODES, MemorySnapshot
 from tests.support.simulation.recoveries import SYNC_DELAY
@@ -156,6 +157,7 @@ async def _form_second_group(exchange, rng, workload):
     ):
         await _restore_majority(exchange, rng, workload)
         return
+    await check_gateways(exchange, workload)  # Replaces seeds that have all moved.
     await workload.check_service()
     await asyncio.sleep(SYNC_DELAY)
     monitor, observe_replica = exchange.monitor, exchange.monitor.observe_replica
