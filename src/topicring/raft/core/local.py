@@ -91,6 +91,8 @@ class LocalState:
         self.clock_offset = 0.0  # How far the local wall clock was ahead of `voter_time`.
         self.impairment: Impairment | None = None  # The last leader's, on this member.
         self.reported_impairment: Impairment | None = None  # What this member has found itself.
+        # Until the next leader: a candidate on another host has deposed a leader on this one.
+        self.is_host_suspected = False
         self.is_lagging = False
         self.is_suspended = False  # It follows and votes, but neither leads nor polls for reads.
         # When the disk write in progress was first observed: inf before that, None without one.
@@ -183,7 +185,7 @@ class LocalState:
     def get_election_delay(self, now: float) -> float:
         """Return the seconds to add to the election timeout."""
         allowance = self._allowance.get_value(now)
-        if self.impairment or self.reported_impairment:
+        if self.impairment or self.reported_impairment or self.is_host_suspected:
             return allowance + 2 * self.timing.election_timeout  # Any healthy voter goes first.
         if self.peer.avoids_voting:
             return allowance + self.timing.election_timeout

@@ -99,6 +99,8 @@ class Node:
             self._handle_pre_vote_request(sender_id, message, now)
             return True
         if message.term > local.term:
+            if isinstance(message, VoteRequest) and self._is_leadership_leaving_host(sender_id):
+                local.is_host_suspected = True
             self._enter_term(message.term, now)
         if isinstance(message, Vote):
             if self._campaign is not None:
@@ -226,6 +228,7 @@ class Node:
             self.follower = Follower(self.local)
         self._campaign = None
         self._election_count = 0
+        self.local.is_host_suspected = False
         self._reset_election_timer(now)
         if self.follower.handle_heartbeat(leader_id, append, now) and not self.is_installing:
             self.follower.handle_entries(append, now)
@@ -265,6 +268,14 @@ class Node:
     def _is_acceptable(self, request: VoteRequest) -> bool:
         is_current = rules.is_candidate_current(request, self.local.promised_position)
         return is_current and rules.is_past_tombstone(request.position, None, self.local.tombstone)
+
+    def _is_leadership_leaving_host(self, candidate_id: MemberId) -> bool:
+        """If the candidate loses, this member is the likeliest winner, with the same uplink."""
+        local, get_member = self.local, self.local.log.configuration.get_member
+        leader, candidate = get_member(local.leader_id), get_member(candidate_id)
+        if leader is None or candidate is None:
+            return False
+        return leader.peer.host == local.peer.host != candidate.peer.host
 
     def _has_live_leader(self, now: float) -> bool:
         local = self.local
@@ -326,6 +337,7 @@ class Node:
     def _become_leader(self, campaign: Campaign, now: float) -> None:
         self._campaign = None
         self._election_count = 0
+        self.local.is_host_suspected = False
         self.local.leader_id = self.local.id
         self.leader = Leader(self.local, campaign, now)
 

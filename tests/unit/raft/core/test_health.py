@@ -97,3 +97,20 @@ def test_impaired_voter_does_not_win_an_election():
         group[1].crash()
         group.run_until(lambda group=group: group.leader)
         assert group.leader.id == 5
+
+
+def test_voter_on_the_host_of_a_resigned_leader_does_not_replace_a_defeated_successor():
+    for seed in range(8):
+        group = Group(5, seed=seed, get_host=lambda member_id: f"host{max(member_id, 2)}").start()
+        # Member 5 has an entry that the successor lacks, and the leader does not know that.
+        group.intercept_messages(
+            lambda sender_id, receiver_id, _: sender_id == 5 or receiver_id in (3, 4)
+        )
+        group[1].propose()
+        group.run_for(0.05)
+        group.intercept_messages(lambda *_: False)
+        group[1].local.reported_impairment = Impairment.SLOW_UPLINK
+        group[1].node.leader.resign([3])
+        group[1].advance()
+        group.run_until(lambda group=group: group.leader)
+        assert group.leader.id == 5
