@@ -1,6 +1,6 @@
 # 10.229: small rows fill one range while the ring has room (open)
 
-- **Found by** an independent tester's script, on 15 real peers of 0.6.0.
+- **Found by** an independent tester's script, on 15 real peers of 0.6.0. It still fails.
 - **Symptom.** One topic had rows of 8 KB, and the others had no metadata. Registrations got `insufficient_storage` with ranges of 9,000, 48,000 and 321,000 rows.
 - **Cause.** `measure_sizes` balances bytes, and `CapacityModel` converts memory at the ring's mean cost of a byte. Long metadata is on the disk, so each row takes about the same memory.
 - **Fix.** None yet. Measure a range by the larger of its shares of memory and of disk, from its own record.

@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.replica import list_keys
 from tests.support.simulation.damage_steps import (
     damage_row,
@@ -116,6 +117,22 @@ def test_damaged_deduplication_records_are_replaced_by_the_state_of_another_memb
         assert node.replica.identity == replica.identity
 
     run_script(damage_records, [5], **OPTIONS)
+
+
+@mark_open_bug("10.237: no member has the records, and none serves a copy without them")
+def test_peer_joins_a_range_whose_members_all_have_damaged_deduplication_records():
+    async def damage_records(controller):
+        for node in controller.get_voters(controller.get_group_ids()[0]):
+            await list_segment_paths(node)
+            for file in node.replica.state.history.list_files():
+                [path] = (p for p, _ in node.drive.list_files() if p.endswith(file.ref.name))
+                node.drive.file_system.flip_bit(path, 0)
+                file.report_damage("a test has flipped a bit")
+        joiner = controller.exchange.add_node()
+        await asyncio.sleep(180)
+        assert joiner.replica and joiner.replica.state.table.row_count, "open bug"
+
+    run_script(damage_records, [5], **OPTIONS | {"request_rate": 0.0})
 
 
 def test_registering_the_rows_again_ends_damage_that_every_member_has():
