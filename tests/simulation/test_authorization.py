@@ -91,6 +91,11 @@ async def test_id_of_another_publisher_is_refused_at_every_index_of_a_batch(cont
         key_data = rows.key_data.replace(rows.get_key(index), entry.key)
         write = Registration(entry.generate_id("other"), replace(rows, key_data=key_data).encode())
         assert isinstance(await entry.send_write(write, "other"), ForbiddenError), index
+    for write in (
+        Registration(entry.generate_id("other"), batch.encode()),
+        Deletion(entry.generate_id("other"), batch.key_data, "other"),
+    ):
+        assert isinstance(await entry.send_write(write, "other"), WriteReply)
     assert get_payload(await entry.node.process.run(_get_row(entry)), 0) == stored
 
 
