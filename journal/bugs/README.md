@@ -464,6 +464,8 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.167 [An exchange with shortened vectors could not be refitted](bug-10.167-shortened-exchange-cannot-be-refitted.md)
 - 10.168 [On 3 hosts with workers, `stop` waited for its whole timeout](bug-10.168-stop-waits-on-three-hosts.md)
 - 10.169 [A stop grant did not follow its holder to another group](bug-10.169-stop-grant-stays-behind.md)
+- 10.180 [The simulator queried a gateway whose seeds had all moved](bug-10.180-simulated-gateway-keeps-moved-seeds.md)
+- 10.181 [After a handover for a slow uplink, another voter of the same host won](bug-10.181-leadership-returns-to-slow-host.md)
 - 10.200 [A false `lost_writes` alert after a power cut](bug-10.200-false-lost-writes-after-power-cut.md)
 - 10.201 [`recover` founded a group from a damaged copy](bug-10.201-recovery-keeps-damaged-copy.md)
 - 10.202 [A spent founding ticket returned after a power loss](bug-10.202-spent-ticket-returns.md)
@@ -478,3 +480,22 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.211 [Grouped integers were published as fractions](bug-10.211-grouped-integers-as-fractions.md)
 - 10.212 [A false `lost_writes` alert after a recovery by 0.4.0 or earlier](bug-10.212-false-lost-writes-after-old-recovery.md)
 - 10.213 [The founding ticket stays valid after a ring is founded elsewhere](bug-10.213-ticket-outlives-founding-elsewhere.md)
+- 10.220 [After slow calls, one silent member makes answers partial](bug-10.220-slow-calls-disable-hedging.md)
+- 10.221 [One batch of texts blocks other clients' text queries](bug-10.221-text-batch-starves-clients.md)
+- 10.222 [An overloaded range is reported as unreachable](bug-10.222-overload-reported-as-outage.md)
+- 10.223 [A batch of wide queries runs on after its timeout](bug-10.223-wide-batch-outlives-timeout.md)
+- 10.224 [Costly wide queries delay another client's cheap ones](bug-10.224-wide-outliers-starve-queries.md)
+- 10.225 [Facets ignore `timeout_ms`](bug-10.225-facets-ignore-timeout.md)
+- 10.226 [Overdue writes keep a leader overloaded](bug-10.226-overdue-writes-overload-leader.md)
+- 10.227 [Many small batches starve another publisher's large one](bug-10.227-small-batches-starve-publisher.md)
+- 10.228 [Updates of one key make the ring rebalance without end](bug-10.228-hot-key-rebalances-forever.md)
+- 10.229 [Small rows fill one range while the ring has room](bug-10.229-small-rows-fill-one-range.md)
+- 10.230 [`recover --restore` can leave a range with 2 voters](bug-10.230-group-of-two-stays-unwritable.md)
+- 10.231 [A restart in a group of 3 exceeds `--max-peers`](bug-10.231-restart-in-group-of-three-exceeds-peer-limit.md)
+- 10.232 [Joins around a change of leader can exceed `--max-peers`](bug-10.232-new-leader-forgets-peer-slots.md)
+- 10.233 [A request that fits gets 413 during a merge](bug-10.233-request-too-large-during-merge.md)
+- 10.234 [The log of a member with a slow disk exceeds its memory budget](bug-10.234-unsynced-entries-exceed-budget.md)
+- 10.235 [A fast load fills a small range while the ring has room](bug-10.235-fast-load-fills-small-range.md)
+- 10.236 [One slow member bounds a bulk load](bug-10.236-slow-member-bounds-load.md)
+- 10.237 [No peer can join if every member's deduplication records are damaged](bug-10.237-damaged-records-block-joins.md)
+- 10.238 [A large reply through a relay is requested several times](bug-10.238-relayed-reply-is-repeated.md)
