@@ -5,6 +5,7 @@ import contextlib
 
 from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.election_operator import wait_for_election
+from tests.support.simulation.recovery_operator import recover_ranges
 from tests.support.simulation.run import apply_load, run_scenario
 from tests.support.simulation.scenario import build_plain_scenario
 from tests.support.simulation.script import Controller
@@ -95,3 +96,42 @@ def test_fork_of_a_group_that_has_merged_away_ends():
         await wait_until_rejoined(exchange, founders)
 
     run_with_old_founders(merge_first_group, peer_count=10)
+
+
+async def fork_merged_group_from_voters(controller, founders, images):
+    """Return the 2 other voters of the only range, which lacks the founders' votes."""
+    exchange, [first_id] = controller.exchange, controller.get_group_ids()
+    await controller.complete_handoff("split", first_id)
+    await exchange.wait_until_converged()
+    [other_id] = (group_id for group_id in controller.get_group_ids() if group_id != first_id)
+    await controller.complete_handoff("merge", first_id, other_id)
+    await exchange.wait_until_converged()
+    others = [node for node in exchange.nodes.values() if node not in founders]
+    for node in others[2:]:
+        await node.leave()
+    await exchange.wait_until_converged()
+    async with form_fork(controller, founders, images) as leader:
+        assert leader.replica.identity.group_id == first_id
+    await asyncio.sleep(60)
+    return others[:2]
+
+
+def test_range_is_recovered_while_most_of_its_voters_run_a_fork_of_a_merged_group():
+    async def recover_range(controller, founders, images):
+        holders = await fork_merged_group_from_voters(controller, founders, images)
+        assert await recover_ranges(controller.exchange, holders[0])
+        await wait_until_rejoined(controller.exchange, founders)
+
+    run_with_old_founders(recover_range, peer_count=10)
+
+
+def test_range_is_recovered_while_the_fork_of_a_merged_group_is_stopped():
+    async def recover_range(controller, founders, images):
+        holders = await fork_merged_group_from_voters(controller, founders, images)
+        for node in founders:
+            await node.stop()
+        assert await recover_ranges(controller.exchange, holders[0])
+        start_nodes(founders)
+        await wait_until_rejoined(controller.exchange, founders)
+
+    run_with_old_founders(recover_range, peer_count=10)
