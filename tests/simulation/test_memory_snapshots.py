@@ -7,8 +7,7 @@ from unittest import mock
 
 import pytest
 
-from tests.support.open_bugs import mark_open_bug
-from tests.support.simulation.election_operator import wait_for_election
+from tests.support.simulation.election_operator import confirm_election, wait_for_election
 from tests.support.simulation.memory_snapshot import CLOCK_MODES, MemorySnapshot
 from tests.support.simulation.scheduler import SimulationError
 from tests.support.simulation.script import run_script
@@ -21,7 +20,7 @@ from tests.support.simulation.snapshot_steps import (
     read_repeatedly,
     wait_until_ready,
 )
-from topicring.raft.core import clocks, group_clock
+from topicring.raft.core import clocks, group_clock, voter_clocks
 from topicring.raft.driver import driver
 
 BARELY_DETECTABLE_AGE = 15.5  # Over MAX_TIME_GAP also on a clock that is 1% slow.
@@ -76,7 +75,7 @@ def test_snapshot_just_over_15_s_old_is_detected(restored_index, clock_mode):
 @pytest.mark.parametrize("clock_mode", CLOCK_MODES)
 def test_restored_voter_gives_a_stale_answer_if_no_time_gap_expires_its_id(clock_mode):
     with contextlib.ExitStack() as patches:
-        for module in (group_clock, clocks, driver):
+        for module in (group_clock, clocks, voter_clocks, driver):
             patches.enter_context(mock.patch.object(module, "MAX_TIME_GAP", math.inf))
         with pytest.raises(SimulationError, match=STALE_READ):
             run_restore_of_one_voter(1, clock_mode)
@@ -277,6 +276,33 @@ def test_restored_voter_of_three_does_not_vote_twice_in_one_term(clock_mode, see
     run_script(script, [3], request_rate=0.001, seed=seed)
 
 
-@mark_open_bug("bug 10.10: slow clocks measure the age as under 15 s", STALE_READ)
-def test_snapshot_whose_age_is_within_the_drift_of_15_s_is_detected():
-    run_restore_of_one_voter(1, "unchanged", age=15.1)
+@pytest.mark.parametrize("age", [15.0, 15.1])
+@pytest.mark.parametrize("clock_mode", CLOCK_MODES)
+def test_snapshot_whose_age_is_within_the_drift_of_15_s_is_detected(clock_mode, age):
+    run_restore_of_one_voter(1, clock_mode, age=age)
+
+
+@pytest.mark.parametrize("fast_index", [0, 1], ids=["leader", "follower"])
+@pytest.mark.parametrize(("voter_count", "running_count"), [(5, 3), (4, 3)])
+def test_recover_ends_the_outage_of_a_bare_majority_with_a_fast_clock(
+    voter_count, running_count, fast_index
+):
+    async def script(controller):
+        voters, key = get_first_group(controller)
+        running, dead = voters[:running_count], voters[running_count:]
+        fast, old_ids = running[fast_index], get_member_ids(running)
+        for node in dead:
+            node.kill()
+        await asyncio.sleep(5)
+        with controller.partition_nodes([fast], [node for node in running if node is not fast]):
+            await asyncio.sleep(5)
+            fast.replica.log._local.group_clock.offset += 100
+        await asyncio.sleep(30)
+        assert not any(node.is_leader for node in running)
+        assert await confirm_election(running[2])
+        await controller.update_key(key, running[2])
+        assert get_member_ids(running) == old_ids
+        for node in dead:
+            node.start()
+
+    run_script(script, [voter_count], request_rate=0.001)

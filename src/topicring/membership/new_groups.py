@@ -53,7 +53,8 @@ class FoundedGroup:
         state.incoming = request.incoming
         identity = Identity(request.ring_id, request.group_id, self.member_id)
         content = self.content or Content(RangeCapture(state).export_chunks())
-        return await create_founder(context.disk, identity, request.members, *content)
+        now = context.runtime.get_time()
+        return await create_founder(context.disk, identity, request.members, *content, now=now)
 
 
 @dataclass(frozen=True)

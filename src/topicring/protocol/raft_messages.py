@@ -67,6 +67,8 @@ class Append(_Message, frozen=True, tag=0):
     previous_digest: int = 0
     # An upper bound on the receiver's `GroupClock.offset`, which a witness has confirmed.
     max_clock_offset: float | None = None
+    # That of the receiver's last status, whose clock the leader has found not to be far behind.
+    min_clock_offset: float | None = None
 
 
 class Status(_Message, frozen=True, tag=1):
@@ -94,6 +96,7 @@ class Status(_Message, frozen=True, tag=1):
     write_age: float  # Seconds for which its disk has been busy with the current write.
     group_time: float | None = None
     required_entry: RequiredEntry | None = None  # None from protocol version 6.
+    min_clock_offset: float | None = None  # The offset that would match the last append, if higher.
 
 
 class VoteRequest(_Message, frozen=True, tag=2):
@@ -103,7 +106,7 @@ class VoteRequest(_Message, frozen=True, tag=2):
     is_pre_vote: bool
     last_term: int
     last_index: int
-    group_time: float | None = None  # None in a pre-vote: no quorum has confirmed it yet.
+    group_time: float | None = None  # In a pre-vote, no quorum has confirmed it yet.
 
     @property
     def position(self) -> Position:

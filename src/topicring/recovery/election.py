@@ -115,7 +115,12 @@ class ConfirmedElection:
         confirmed_replies = replies | {
             elector.peer.name: replace(
                 replies[elector.peer.name],
-                member=replace(elector, disk_trust=DiskTrust.CONFIRMED, is_suspended=False),
+                member=replace(
+                    elector,
+                    disk_trust=DiskTrust.CONFIRMED,
+                    is_suspended=False,
+                    has_clock_dispute=False,
+                ),
             )
             for elector in electors
         }

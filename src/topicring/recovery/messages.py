@@ -53,6 +53,7 @@ class MemberReport(msgspec.Struct, array_like=True):
     disk_trust: DiskTrust = DiskTrust.CONTINUED  # As in `Vote`.
     discarded_position: tuple[int, int] = (0, 0)  # As in `HardState`.
     dropped_position: tuple[int, int] = (0, 0)  # As in `EntryLog`.
+    has_clock_dispute: bool = False  # Its vote may not count until an operator confirms its disk.
 
 
 class SurveyRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

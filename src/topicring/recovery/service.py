@@ -214,6 +214,7 @@ class RecoveryService:
             disk_trust=log.get_disk_trust(),
             discarded_position=log.discarded_position,
             dropped_position=log.dropped_position,
+            has_clock_dispute=log.has_clock_dispute,
             published_index=log.get_published_index(),
             has_rival_fork=self._membership.has_rival_fork,
         )

@@ -326,7 +326,7 @@ def can_win_election(candidate: MemberReport, replies: dict[str, SurveyReply]) -
         member, tombstones = replies[name].member, replies[name].tombstones
         if member is not None and member.identity.group_id == group_id:
             promised = rules.get_promised_position(member.last_position, member.discarded_position)
-            if promised <= position and not member.is_fenced:
+            if promised <= position and not (member.is_fenced or member.has_clock_dispute):
                 voter_ids.add(member.identity.member_id)
                 electors[name] = ElectorEvidence(
                     rules.may_lack_entries(promised, member.lost_position, position),

@@ -6,9 +6,9 @@ from topicring.model.ring import MemberId, PeerInfo, generate_id
 from topicring.protocol.raft_messages import Vote, VoteRequest
 from topicring.protocol.raft_state import DiskTrust, ElectorEvidence, Tombstone, WatermarkEvidence
 from topicring.raft.core import rules
-from topicring.raft.core.group_clock import CLOCK_SOURCE_COUNT, MAX_TIME_GAP
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.timing import Timing
+from topicring.raft.core.voter_clocks import VoterClocks
 
 _FIRST_RETRY_FRACTION = 0.1  # Of the heartbeat interval.
 _RETRY_BACKOFF = 1.5
@@ -63,7 +63,7 @@ class Campaign:
     def __init__(self, local: LocalState, now: float, *, is_pre_vote: bool) -> None:
         self._local = local
         term = local.term + 1 if is_pre_vote else local.term
-        group_time = None if is_pre_vote else local.group_clock.read_time(now)
+        group_time = local.group_clock.read_time(now)
         self._request = VoteRequest(
             term, generate_id(local.rng), is_pre_vote, *local.log.last_position, group_time
         )
@@ -74,7 +74,7 @@ class Campaign:
         self.retry_deadline = now
         self.votes: dict[MemberId, Vote] = {}
         self.lease_horizons: dict[MemberId, float] = {}  # On the local clock.
-        self._group_clock_offsets: dict[MemberId, float] = {}  # From the local monotonic clock.
+        self.clocks = VoterClocks(local)
         self.handle_vote(local.id, build_vote(local, self._request, now), now)
 
     def handle_vote(self, voter_id: MemberId, vote: Vote, now: float) -> None:
@@ -82,17 +82,13 @@ class Campaign:
             self.votes[voter_id] = vote
             self.lease_horizons[voter_id] = now + rules.add_drift(vote.lease_horizon)
             if vote.group_time is not None:
-                self._group_clock_offsets[voter_id] = vote.group_time - now
-            if self.is_pre_vote and self._lacks_clock_witness():
+                self.clocks.record_time(
+                    voter_id, vote.peer.name, vote.group_time, self._started_at, now
+                )
+            if self.is_pre_vote and self.clocks.lacks_witness():
                 names = {vote.peer.name for vote in self.votes.values()}
                 if rules.has_slot_majority(self._local.log.configuration, names):
                     self.defer_requests(now)  # Another voter can show that one clock is only fast.
-
-    def find_group_time(self, now: float) -> float | None:
-        """Return the second highest of the voters' group clocks, unless that lacks a witness."""
-        source_count = 1 if self._lacks_clock_witness() else CLOCK_SOURCE_COUNT
-        highest = sorted(self._group_clock_offsets.values())[-source_count:]
-        return now + highest[0] if highest else None
 
     def send_requests(self, now: float) -> None:
         if now < self.retry_deadline:
@@ -117,6 +113,8 @@ class Campaign:
             return False
         if not (self.is_pre_vote or self._local.is_hard_state_synced):
             return False  # The candidate's own vote is not on disk yet.
+        if self._local.id not in self._get_counted_votes():
+            return False
         return self._has_quorum() or self._can_recover(now)
 
     def get_electors(self) -> dict[MemberId, Vote]:
@@ -124,29 +122,28 @@ class Campaign:
         if self._has_quorum():
             return {}
         names = {member.peer.name for member in self._local.log.configuration.get_slots()}
-        latest_ids = {vote.peer.name: member_id for member_id, vote in self.votes.items()}
+        votes = self._get_counted_votes()
+        latest_ids = {vote.peer.name: member_id for member_id, vote in votes.items()}
         return {
             member_id: self.votes[member_id]
             for name, member_id in latest_ids.items()
             if name in names
         }
 
-    def _lacks_clock_witness(self) -> bool:
-        """Return whether one clock is far ahead, and too few agree to show that it is only fast."""
-        offsets = self._group_clock_offsets
-        min_offset = max(offsets.values(), default=0.0) - MAX_TIME_GAP
-        behind_ids = [voter_id for voter_id, offset in offsets.items() if offset < min_offset]
-        if not behind_ids or len(offsets) - len(behind_ids) >= CLOCK_SOURCE_COUNT:
-            return False
-        names = {self.votes[voter_id].peer.name for voter_id in behind_ids}
-        return not rules.is_clock_outvoted(self._local.log.configuration, names)
+    def _get_counted_votes(self) -> dict[MemberId, Vote]:
+        """Omit those that may be from memory snapshots, unless the vote will expire their ids."""
+        ids = self.clocks.find_suspected_ids()
+        if ids and self.is_pre_vote:
+            ids -= self.clocks.find_expiring_ids({vote.peer.name for vote in self.votes.values()})
+        return {voter_id: vote for voter_id, vote in self.votes.items() if voter_id not in ids}
 
     def _has_quorum(self) -> bool:
         """Only a voter leads after an ordinary election."""
         return self._local.get_own_voter() is not None and self._has_voted_quorum()
 
     def _has_voted_quorum(self) -> bool:
-        voter_ids = {voter_id for voter_id, vote in self.votes.items() if vote.has_copy}
+        votes = self._get_counted_votes()
+        voter_ids = {voter_id for voter_id, vote in votes.items() if vote.has_copy}
         return rules.has_quorum(self._local.log.configuration, voter_ids)
 
     def _can_recover(self, now: float) -> bool:

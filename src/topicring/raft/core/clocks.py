@@ -21,47 +21,63 @@ class GroupClocks:
         self._tracker = tracker
         self._timer_duration = rules.add_drift(local.timing.max_lease_duration)
         self._ahead_ids: set[MemberId] = set()
-        # Of each member whose group clock is ahead: the next round, and the offset that it needs.
+        # Of each member whose group clock is ahead: the next round, and an upper bound on the
+        # offset from its monotonic clock to the leader's.
         self._unconfirmed_offsets: dict[MemberId, tuple[int, float]] = {}
         self._voter_offset, self._voter_offset_expiry = 0.0, -math.inf
 
     def check_group_time(
         self, follower: Progress, status: Status, next_round: int, now: float
     ) -> bool:
-        """Return False if `follower` is far ahead: either it is fast, or this leader was restored.
+        """Return False if the clocks are far apart: either member may have been restored.
 
-        Raises `IdExpiredError` if two voters are. `confirm_offsets` sets a fast clock back.
+        Raises `IdExpiredError` if two voters are far ahead. `follow_majority` sets a fast one back.
         """
         clock, member_id = self._local.group_clock, follower.member.id
         lag = clock.measure_lag(status.group_time, now)
-        if lag > 0 and status.group_time is not None:
+        if lag > 0:
             # The delay of `status` can only raise this offset.
-            offset = status.group_time - status.monotonic_time - lag
+            offset = now - status.monotonic_time
             self._unconfirmed_offsets.setdefault(member_id, (next_round, offset))
         if lag > MAX_TIME_GAP:
             if follower in self._tracker.voters:
                 self._ahead_ids.add(member_id)
             if len(self._ahead_ids) >= CLOCK_SOURCE_COUNT:
-                clock.adopt_time(status.group_time, now)
+                clock.check_time(status.group_time, now)
             return False
         self._ahead_ids.discard(member_id)
-        return True
+        return lag >= -MAX_TIME_GAP
 
-    def confirm_offsets(self) -> None:
-        """Set back each member that was ahead, once a majority has confirmed a later round.
+    def follow_majority(self) -> None:
+        """Advance to the majority's time, and set back each member that was ahead to it.
 
-        A member confirms no round while it is far ahead, so that majority is then without it.
+        That takes a majority that has confirmed a later round, which no member does while it is
+        far ahead. Call it once an interval, so that the first replies alone do not decide.
         """
-        tracker, configuration = self._tracker, self._local.log.configuration
+        tracker, clock = self._tracker, self._local.group_clock
+        clock.disputed_offset = None
+        if not self._unconfirmed_offsets or clock.offset is None:
+            return
+        tracker.own.clock.group_offset = clock.offset
         for member_id, (first_round, offset) in list(self._unconfirmed_offsets.items()):
-            voters = tracker.electors or tracker.voters
-            names = {voter.member.peer.name for voter in voters if voter.round >= first_round}
-            if rules.is_clock_outvoted(configuration, names):
+            majority_offset = rules.find_majority_offset(
+                self._local.log.configuration,
+                (
+                    (voter.clock.group_offset, voter.member.peer.name)
+                    for voter in tracker.electors or tracker.voters
+                    if voter.round >= first_round
+                ),
+            )
+            if majority_offset is not None:
+                clock.raise_offset(majority_offset)
                 del self._unconfirmed_offsets[member_id]
                 if (follower := tracker.followers.get(member_id)) is not None:
-                    follower.max_clock_offset = offset
+                    follower.max_clock_offset = offset + clock.offset
 
     def record_status(self, follower: Progress, status: Status, now: float) -> None:
+        follower.min_clock_offset = status.min_clock_offset
+        if status.group_time is not None:
+            follower.clock.group_offset = status.group_time - now
         follower.clock.record_wall_time(status.wall_time, now)
         follower.clock.record_round(status.round, status.monotonic_time, self._timer_duration)
 

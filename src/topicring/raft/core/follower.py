@@ -32,6 +32,7 @@ class Follower:
         self._leader_commit_index = 0
         self._round = 0
         self._sequence = 0
+        self._leader_offset: float | None = None  # Of its group clock, if that is ahead.
         self._rejection: Rejection | None = None
         self._reported_synced_index = 0
         self._awaited_index = 0
@@ -261,6 +262,7 @@ class Follower:
             write_age=local.observe_write_age(now),
             group_time=local.group_clock.read_time(now),
             required_entry=self._build_required_entry(),
+            min_clock_offset=self._leader_offset,
         )
         self._rejection = None
         return status
@@ -291,11 +293,17 @@ class Follower:
 
     def _follow_clock(self, append: Append, now: float) -> bool:
         """Return whether the group clock then matches the leader's. Raises `IdExpiredError`."""
-        clock = self._local.group_clock
-        if append.max_clock_offset is not None and append.group_time is not None:
-            clock.limit_offset(append.max_clock_offset, append.group_time, now)
-        clock.adopt_time(append.group_time, now)
-        return clock.matches_time(append.group_time, now)
+        clock, leader_time = self._local.group_clock, append.group_time
+        if leader_time is None:
+            return True
+        if append.max_clock_offset is not None:
+            clock.limit_offset(append.max_clock_offset, leader_time, now)
+        clock.check_time(leader_time, now)
+        if append.min_clock_offset is not None:
+            clock.raise_offset(min(append.min_clock_offset, leader_time - now))
+        lag, clock.disputed_offset = clock.measure_lag(leader_time, now), None
+        self._leader_offset = leader_time - now if lag > 0 else None
+        return clock.matches_time(leader_time, now)
 
     def _record_round(self, append: Append) -> None:
         """Whoever confirms a round knows the deadlines that were fixed up to it."""

@@ -81,7 +81,7 @@ class Leader:
             local, self._sender, self.tracker, self.clocks, self.health, self.first_index
         )
         if local.group_clock.offset is None:
-            local.group_clock.adopt_time(local.get_wall_time(), now)
+            local.group_clock.offset = local.get_wall_time() - now
         self._voter_time_offset = 0.0  # From the monotonic clock.
         self._inherit_leases(campaign, now)
         if self._electors:
@@ -197,8 +197,7 @@ class Leader:
         follower.record_status(status, now)
         self._sender.handle_status(follower, status)
         has_synced = self._record_indices(follower, status, now)
-        if self._local.group_clock.matches_time(status.group_time, now):
-            self._record_witness(status.appended_index)
+        self._record_witness(status.appended_index)
         if report is not previous_report and report and not report.affects_only_leaders:
             # Before it gets another lease, and before a large entry blocks its link.
             self.health.update_impairments(now)
@@ -263,7 +262,6 @@ class Leader:
         elif now >= self.heartbeats.deadline:
             self._schedule_periodic_heartbeats(self.heartbeats.take_second_part(), now)
         self._confirmed_round = self.tracker.get_confirmed_round()
-        self.clocks.confirm_offsets()
         self.grants.begin_round(self._confirmed_round, now)
         if self.grants.urgent_round > self._voter_round:
             self._voter_round = self._sender.round
@@ -512,6 +510,8 @@ class Leader:
 
     def _begin_interval(self, now: float) -> None:
         self.health.update_impairments(now)
+        self.clocks.follow_majority()
+        self._sender.group_time = self._local.group_clock.read_time(now)
         followers = self.heartbeats.begin_interval(self._needs_broadcast, now)
         self._schedule_periodic_heartbeats(followers, now)
         self.grants.expire_deadlines(now)

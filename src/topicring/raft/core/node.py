@@ -96,6 +96,7 @@ class Node:
                 return self.leader.handle_status(sender_id, message, now)
         if isinstance(message, VoteRequest) and message.is_pre_vote:
             local.newest_candidate.record_request(message.position, now)
+            local.group_clock.record_dispute(message.group_time, now)
             self._handle_pre_vote_request(sender_id, message, now)
             return True
         if message.term > local.term:
@@ -256,7 +257,7 @@ class Node:
         self, candidate_id: MemberId, request: VoteRequest, now: float
     ) -> None:
         local = self.local
-        local.group_clock.adopt_time(request.group_time, now)
+        local.group_clock.check_time(request.group_time, now)
         is_available = rules.is_vote_available(local.vote, candidate_id)
         if is_available and self._is_acceptable(request):
             local.vote = candidate_id
@@ -319,8 +320,7 @@ class Node:
                 self._campaign, self._campaigned_at = Campaign(local, now, is_pre_vote=True), now
         while self._campaign is not None and self._campaign.is_won(now):
             if self._campaign.is_pre_vote:
-                group_time = self._campaign.find_group_time(now)
-                local.group_clock.adopt_time(group_time, now, is_timely=True)
+                self._campaign.clocks.adopt_majority_time(now)
                 self._begin_election(now)
             else:
                 self._become_leader(self._campaign, now)

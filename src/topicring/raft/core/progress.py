@@ -37,11 +37,12 @@ class LeaseBound(msgspec.Struct, frozen=True, gc=False):
 class MemberClock:
     """The readings of one process's clocks."""
 
-    __slots__ = ("_timers", "timed_out_round", "wall_offset", "wall_time")
+    __slots__ = ("_timers", "group_offset", "timed_out_round", "wall_offset", "wall_time")
 
     def __init__(self) -> None:
         self.wall_time = -math.inf
         self.wall_offset = 0.0  # From the leader's monotonic clock.
+        self.group_offset = -math.inf  # The same for its group clock.
         self.timed_out_round = 0  # It has measured a lease duration since it received this round.
         self._timers: deque[tuple[float, int]] = deque()  # (its monotonic start time, round)
 
@@ -74,9 +75,9 @@ class Progress:
         "appended_index", "can_hold_lease", "clock", "confirmed_request", "earlier_synced_index",
         "grant", "heard_at", "heartbeat_round", "heartbeat_time", "incarnation",
         "incarnation_round", "is_closed", "is_urgent", "last_request", "lease", "leased_request",
-        "max_clock_offset", "member", "monitor", "needs_heartbeat", "pending_requests", "read_rate",
-        "round", "selected_index", "sequence", "stream", "sync_index", "synced_at", "synced_index",
-        "window",
+        "max_clock_offset", "member", "min_clock_offset", "monitor", "needs_heartbeat",
+        "pending_requests", "read_rate", "round", "selected_index", "sequence", "stream",
+        "sync_index", "synced_at", "synced_index", "window",
     )  # fmt: skip
 
     def __init__(self, member: Member, next_index: int, lease: LeaseBound, now: float) -> None:
@@ -85,7 +86,8 @@ class Progress:
         self.heard_at = now
         self.read_rate = 0.0
         self.lease = lease
-        self.max_clock_offset: float | None = None  # For the next append.
+        self.min_clock_offset: float | None = None  # Both are for the next append.
+        self.max_clock_offset: float | None = None
 
         self.stream = AppendStream(next_index, next_index - 1)
         self.window = SendWindow(_SEND_QUEUE_DURATION, INITIAL_WINDOW_BYTES)

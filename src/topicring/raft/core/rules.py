@@ -331,6 +331,18 @@ def is_clock_outvoted(configuration: Configuration, agreeing_names: Container[st
     return has_slot_majority(configuration, agreeing_names)
 
 
+def find_majority_offset(
+    configuration: Configuration, offsets: Iterable[tuple[float, str]]
+) -> float | None:
+    """Return the lowest of the peers' clock `offsets` that outvotes all higher ones, or None."""
+    names = set()
+    for offset, name in sorted(offsets):
+        names.add(name)
+        if is_clock_outvoted(configuration, names):
+            return offset
+    return None
+
+
 # Forks. forks.py describes them.
 
 

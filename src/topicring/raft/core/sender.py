@@ -179,8 +179,10 @@ class AppendSender:
             group_time=self.group_time,
             previous_digest=batch.previous_digest,
             max_clock_offset=follower.max_clock_offset,
+            min_clock_offset=follower.min_clock_offset,
         )
-        follower.max_clock_offset = None  # If this append is lost, the next status sets it again.
+        # If this append is lost, the next status sets them again.
+        follower.min_clock_offset = follower.max_clock_offset = None
         stream = follower.stream
         stream.next_index += len(batch.entries)
         stream.sent_commit_index = log.commit_index

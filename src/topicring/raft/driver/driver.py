@@ -206,6 +206,7 @@ class Driver:
     def confirm_disk(self) -> None:
         """Record an operator's statement that the disk of this id was not restored or cloned."""
         self._local.disk_confirmed_at = self._runtime.get_time()
+        self._local.group_clock.resolve_dispute()
 
     def detect_stall(self) -> None:
         """After a pause, requests may be handled before the timer that reveals it."""

@@ -104,6 +104,11 @@ class ReplicatedLog(Driver):
         age = self._runtime.get_time() - local.lacked_evidence_at
         return local.leader_id is None and age < 2 * local.timing.recovery_delay
 
+    @property
+    def has_clock_dispute(self) -> bool:
+        """A candidate's group clock is far ahead: it is fast, or this member was restored."""
+        return self._local.leader_id is None and self._local.group_clock.disputed_offset is not None
+
     def get_published_index(self) -> int:
         return self._local.get_published_index()
 

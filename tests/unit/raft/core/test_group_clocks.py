@@ -3,9 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.support.open_bugs import mark_open_bug
 from tests.support.raft.group import Group
-from topicring.raft.core.group_clock import MAX_TIME_GAP
+from topicring.model.versions import PROTOCOL_VERSION_7
+from topicring.protocol.raft_messages import Append, Vote, VoteRequest
+from topicring.raft.core.group_clock import MAX_TIME_GAP, MIN_SNAPSHOT_AGE, compute_founder_offset
 
 
 def start_group(voter_count, learner_count=0):
@@ -68,19 +69,94 @@ def test_bare_majority_with_a_fast_clock_waits_for_the_other_voters(voter_count,
     group[2].local.group_clock.offset += 100
     group.run_for(30)
     assert group.leader is None
+    assert voter_count == 3 or not group.counters["expired_ids"]
     for member_id in dead_ids:
         group[member_id].start()
     group.run_until_repaired()
     group.commit_write()
 
 
+def test_one_returning_voter_ends_the_outage_of_a_bare_majority_with_a_fast_clock():
+    group = start_group(5)
+    for member_id in (4, 5):
+        group[member_id].crash()
+    group[2].local.group_clock.offset += 24
+    group.run_for(30)
+    group[4].start()
+    group.run_until(lambda: group.leader)
+    group.commit_write()
+    assert not group.counters["expired_ids"]
+
+
+def set_clock_rate(server, rate):
+    now, server.clock_rate = server.now, rate
+    server.step_clock((now - server.now) / rate)
+
+
+def forget_write(group, resume_member, age):
+    """Let member 3 resume beside the lagging members 4 and 5, once `age` seconds have passed."""
+    end_time = group.now + age
+    group.has_memory_snapshots = True
+    group.isolate_members(4, 5)
+    group.commit_write()
+    group.run_for(max(end_time - group.now, 0))
+    for member_id in (1, 2):
+        group[member_id].crash()
+    resume_member()
+
+
+def check_no_leader_is_elected(group):
+    assert not group.run_for(30, lambda: group.leader)
+    for member_id in (1, 2):
+        group[member_id].start()
+    group.run_until_repaired()
+    group.commit_write()
+
+
+@pytest.mark.parametrize("slow_ids", [(1,), (1, 2), (1, 4)])
+@pytest.mark.parametrize("rate", [0.6, 0.8])
+def test_slow_leader_does_not_hide_a_restored_voter(rate, slow_ids):
+    group = start_group(5)
+    resume_member = group[3].take_memory_snapshot()
+    for member_id in slow_ids:
+        set_clock_rate(group[member_id], rate)
+    group.run_for(MIN_SNAPSHOT_AGE)
+    for member_id in slow_ids:
+        set_clock_rate(group[member_id], 1.0)
+    forget_write(group, resume_member, 0)
+    group.heal_partitions()
+    check_no_leader_is_elected(group)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("message_type", [Append, VoteRequest, Vote])
+def test_delayed_messages_do_not_hide_a_restored_voter(message_type, seed):
+    """Each is 10 s old when it arrives, so the restored voter seems only 11 s behind it."""
+    group = start_group(5)
+    group.rng.seed(seed)
+    resume_member = group[3].take_memory_snapshot()
+
+    def get_delays(_, receiver_id, message):
+        is_delayed = receiver_id == 3 and type(message) is message_type
+        if is_delayed and message_type is Append:
+            return [group.delay, 10.0]
+        return [10.0 if is_delayed and not getattr(message, "is_pre_vote", False) else group.delay]
+
+    group.get_delays = get_delays
+    forget_write(group, resume_member, 21)
+    group.run_for(0.1)
+    group.heal_partitions()
+    check_no_leader_is_elected(group)
+
+
+@pytest.mark.parametrize("stop_duration", [5, 12, 25])
 @pytest.mark.parametrize("restored_id", [1, 3], ids=["leader", "follower"])
-def test_stopped_clock_does_not_hide_a_restored_voter(restored_id):
+def test_stopped_clock_does_not_hide_a_restored_voter(restored_id, stop_duration):
     group = start_group(5)
     group.has_memory_snapshots = True
     resume_member = group[restored_id].take_memory_snapshot()
     group.isolate_members(4, 5)
-    group[4].stop_clock(25)
+    group[4].stop_clock(stop_duration)
     group.commit_write()
     group.run_for(25)
     holders = [group[member_id] for member_id in {1, 2, 3} - {restored_id}]
@@ -103,8 +179,7 @@ def test_drift_does_not_add_up_while_a_member_follows():
     """A clock that is ahead would hide as much of a snapshot's age."""
     group = start_group(5)
     for server in group.running[1:]:
-        now, server.clock_rate = server.now, 1.02
-        server.step_clock((now - server.now) / server.clock_rate)
+        set_clock_rate(server, 1.02)
     group.run_for(200)
     assert all(abs(measure_lead(server, group[1])) < 0.1 for server in group.running)
 
@@ -133,9 +208,18 @@ def test_lagging_follower_takes_no_short_append_from_a_restored_leader():
     assert group[4].log.last_index == group[5].log.last_index == last_index
 
 
-@mark_open_bug("bug 10.10: a founder has no group clock before it has heard a leader")
 def test_snapshot_of_a_founder_from_before_its_first_leader_forms_no_quorum():
     group = Group(5, get_institution=lambda _: "one")
+    configuration = group[1].images[-1].base.configuration
+    members = [
+        replace(member, peer=replace(member.peer, version=PROTOCOL_VERSION_7))
+        for member in configuration.members
+    ]
+    assert compute_founder_offset(configuration, 0.0) is None  # Its peers have an older version.
+    for server in group.servers.values():
+        server.group_clock_offset = compute_founder_offset(
+            replace(configuration, members=tuple(members)), server.now
+        )
     group[3].start()
     resume_founder = group[3].take_memory_snapshot()
     group.start().run_for(10)
@@ -149,4 +233,4 @@ def test_snapshot_of_a_founder_from_before_its_first_leader_forms_no_quorum():
     lagging = [group[4], group[5]]
     for server in lagging:
         server.start()
-    assert not group.run_for(30, lambda: any(server.is_leader for server in lagging)), "open bug"
+    assert not group.run_for(30, lambda: any(server.is_leader for server in lagging))

@@ -209,7 +209,7 @@ def test_elector_whose_group_clock_is_far_ahead_does_not_block_a_recovery_electi
     group = Group().start()
     for server in group.servers.values():
         server.start(has_watermark=False)
-        server.local.group_clock.adopt_time(group.wall_time, server.now)
+        server.local.group_clock.check_time(group.wall_time, server.now)
     group[5].local.group_clock.offset += 2 * MAX_TIME_GAP
     group.run_until_repaired()
     group.commit_write()

@@ -14,7 +14,7 @@ from tests.support.raft.fuzzer import (
     run_seeds,
 )
 from topicring.raft.core import rules
-from topicring.raft.core.campaign import Campaign
+from topicring.raft.core.voter_clocks import VoterClocks
 
 
 def run_live_seeds(seeds, fuzzer_class=Fuzzer):
@@ -88,6 +88,6 @@ def test_fuzzer_finds_a_violation_if_any_voter_outvotes_a_clock(monkeypatch):
 
 
 def test_fuzzer_finds_two_leaders_if_a_candidate_ignores_a_single_clock(monkeypatch):
-    monkeypatch.setattr(Campaign, "_lacks_clock_witness", lambda _: False)
+    monkeypatch.setattr(VoterClocks, "_find_offset", lambda _, offsets: sorted(offsets)[-2:][0][0])
     with pytest.raises(AssertionError, match="two leaders"):
         run_seeds(range(0, 300, 3), QuorumSnapshotFuzzer)
