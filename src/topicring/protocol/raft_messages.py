@@ -160,6 +160,7 @@ class Ack(_Message, frozen=True, tag=7):
     appended_index: int
     synced_index: int
     digest: int = 0  # Of the entry at `appended_index`.
+    group_time: float | None = None
 
 
 Message = Append | Status | ShortAppend | Ack | VoteRequest | Vote | TimeoutNow | TermAnnouncement

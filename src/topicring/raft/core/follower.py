@@ -105,7 +105,7 @@ class Follower:
         if append.needs_sync:
             self.sync_index = self._short_sync_index = index
         else:
-            self._send_ack(leader_id)
+            self._send_ack(leader_id, now)
 
     def has_other_leader(self, leader_id: MemberId) -> bool:
         return self._leader_id not in (None, leader_id)
@@ -227,7 +227,7 @@ class Follower:
         ):
             self.send_status(now)
         elif has_synced and self._leader_id is not None:
-            self._send_ack(self._leader_id)
+            self._send_ack(self._leader_id, now)
 
     def send_status(self, now: float, is_closing: bool = False) -> None:
         self.reply_deadline = math.inf
@@ -270,12 +270,12 @@ class Follower:
     def can_request_grant(self) -> bool:
         return self._is_member and not self.needs_snapshot
 
-    def _send_ack(self, leader_id: MemberId) -> None:
+    def _send_ack(self, leader_id: MemberId, now: float) -> None:
         local, index = self._local, self._match_index
         self._sequence += 1
         self._reported_synced_index = min(index, local.log.synced_index)
         fields = self._sequence, index, self._reported_synced_index, local.log.get_digest(index)
-        ack = Ack(local.term, local.incarnation, *fields)
+        ack = Ack(local.term, local.incarnation, *fields, local.group_clock.read_time(now))
         local.outbox.append((leader_id, ack, False))
 
     def _build_required_entry(self) -> RequiredEntry:

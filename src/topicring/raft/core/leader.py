@@ -231,6 +231,7 @@ class Leader:
             follower is None
             or ack.incarnation != follower.incarnation
             or ack.sequence <= follower.sequence
+            or not self._local.group_clock.matches_time(ack.group_time, now)
         ):
             return False
         has_synced = self._record_indices(follower, ack, now)

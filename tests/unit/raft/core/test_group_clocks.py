@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.support.raft.group import Group
 from topicring.model.versions import PROTOCOL_VERSION_7
-from topicring.protocol.raft_messages import Append, Vote, VoteRequest
+from topicring.protocol.raft_messages import Ack, Append, Status, Vote, VoteRequest
 from topicring.raft.core.group_clock import MAX_TIME_GAP, MIN_SNAPSHOT_AGE, compute_founder_offset
 
 
@@ -234,3 +234,24 @@ def test_snapshot_of_a_founder_from_before_its_first_leader_forms_no_quorum():
     for server in lagging:
         server.start()
     assert not group.run_for(30, lambda: any(server.is_leader for server in lagging))
+
+
+@pytest.mark.parametrize("reply_type", [Status, Ack])
+def test_leader_counts_no_reply_from_a_clock_that_is_far_behind(reply_type):
+    """Its sender may be a restored voter, to which a delayed append seemed timely."""
+    group = start_group(5)
+    group.commit_write(is_routine=True)
+    group.run_for(6)
+    replies = group.intercept_messages(lambda _, receiver_id, __: receiver_id == 1)
+    index = group[1].propose(is_routine=True)
+    group.run_for(0.9)
+    selected = [reply for reply in replies if type(reply[2]) is reply_type]
+    assert selected
+    followers = group[1].node.leader.tracker.followers.values()
+    group.deliver_messages(
+        (*ids, replace(message, group_time=message.group_time - MIN_SNAPSHOT_AGE))
+        for *ids, message in selected
+    )
+    assert all(follower.appended_index < index for follower in followers)
+    group.deliver_messages(selected)
+    assert any(follower.appended_index == index for follower in followers)

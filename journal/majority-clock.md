@@ -1,0 +1,48 @@
+# Whose time the group clock follows
+
+**Problem.** The group clock followed the leader, and adopted any later time within 15 s. Its models had only clocks that lose nothing or a snapshot's whole age.
+An independent tester hid part of the age with [a short stop](bugs/bug-10.13-short-clock-stop-hides-restored-voter.md), [a slow leader](bugs/bug-10.14-slow-leader-hides-restored-voter.md) and [a delay](bugs/bug-10.15-delayed-message-hides-restored-voter.md).
+Each time, one adjustment under the threshold erased evidence.
+
+## The reference
+
+| Option | Assessment |
+|---|---|
+| The leader's clock, or the second highest in an election | One slow clock decides. |
+| The highest clock | One fast clock expires all ids. |
+| Pairwise offsets, and no shared clock | Followers do not hear each other. |
+| **The lowest time that most voters have not passed** | The median of 5, and the highest of a bare majority. It is behind a correct clock only if most voters are. |
+
+The leader evaluates it once an interval. At every event, the first majority to reply would decide, so a near, fast clock would set the pace.
+
+## Going forward
+
+| Option | Assessment |
+|---|---|
+| On any message within the gap | The bug: a delay makes the receiver seem less behind. |
+| Only as fast as correct clocks drift | A leader with a fast clock would expire every follower. |
+| To an offset that the leader measures | A delayed status inflates it. |
+| **To an offset that the follower measures, once the leader has echoed it** | The leader echoes only a status that is not far behind. An echo from before a restore repeats the old offset, so it is harmless at any delay. |
+
+A candidate bounds each vote's clock from both sides, by the times of its request and of the reply.
+
+## One witness
+
+Waiting is as safe as expiring, but keeps no record: correct clocks may drift together by 2% of the wait. So one clock still expires one id, as in a group of 3, and any number once all voters have answered.
+Otherwise [the candidate waits](bugs/bug-10.16-fast-clock-expires-correct-voters.md). `recover` then saw valid ids and nothing to confirm, so members now report the dispute.
+A confirmation advances the clock once. Exempting a confirmed member for 45 s would have exempted its snapshots too.
+
+## Founders
+
+The plan was a time in the request that founds the group. Every receiver would adopt the same number on arrival, so that number may as well be 0, and the request is unchanged.
+A founder that stores the group late starts behind: it catches up, or changes its id if that was over 14.2 s. A recovery founds a group of one voter, which is a quorum whatever its clock says.
+
+## Evidence
+
+`test_hidden_snapshots.py` combines up to 2 slow or stopped clocks, pauses, and duplicates that are up to 12 s late, with ages from 15.0 s. Before these changes, 74 of its first 300 seeds gave a stale read or lost an entry. FUZZRESULT
+
+## What remains
+
+- The gap allows for the drift during the snapshot's 15 s, and about as long again. A restored voter that meets no witness for longer may gain 2% of that time.
+- Founders that store the group seconds apart hide as much of a snapshot from before their first leader.
+- A member of this release does not follow a leader of 0.6.0 forward. It changes its id once it has drifted by the gap.
