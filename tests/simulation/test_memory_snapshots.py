@@ -77,6 +77,7 @@ def test_restored_voter_gives_a_stale_answer_if_no_time_gap_expires_its_id(clock
     with contextlib.ExitStack() as patches:
         for module in (group_clock, clocks, voter_clocks, driver):
             patches.enter_context(mock.patch.object(module, "MAX_TIME_GAP", math.inf))
+        patches.enter_context(mock.patch.object(driver, "MAX_STALL_DURATION", math.inf))
         with pytest.raises(SimulationError, match=STALE_READ):
             run_restore_of_one_voter(1, clock_mode)
 

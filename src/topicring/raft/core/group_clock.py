@@ -25,11 +25,10 @@ from topicring.protocol.raft_state import Configuration
 from topicring.raft.core.errors import IdExpiredError
 
 MIN_SNAPSHOT_AGE = 15.0  # The fault model includes every older snapshot.
-# The least that two correct clocks show of that age. They drift, and may already have differed:
+MAX_STALL_DURATION = MIN_SNAPSHOT_AGE * (1 - MAX_CLOCK_DRIFT)  # That age on one slow clock.
+# The least that two correct clocks show of that age. Both drift, and may already have differed:
 # wall clocks by twice MAX_CLOCK_OFFSET, and group clocks by a round trip, which is less.
-MAX_TIME_GAP = (
-    MIN_SNAPSHOT_AGE * (1 - MAX_CLOCK_DRIFT) / (1 + MAX_CLOCK_DRIFT) - 2 * MAX_CLOCK_OFFSET
-)
+MAX_TIME_GAP = MAX_STALL_DURATION / (1 + MAX_CLOCK_DRIFT) - 2 * MAX_CLOCK_OFFSET
 CLOCK_SOURCE_COUNT = 2  # One fast monotonic clock must not expire the other ids.
 
 

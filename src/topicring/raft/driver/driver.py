@@ -20,7 +20,7 @@ from topicring.protocol.raft_methods import Envelope, PollReply, VoterReport
 from topicring.protocol.raft_state import DiskTrust
 from topicring.raft.core.errors import IdExpiredError
 from topicring.raft.core.forks import ForkGuard, ForkLostError, RivalForkError
-from topicring.raft.core.group_clock import MAX_TIME_GAP
+from topicring.raft.core.group_clock import MAX_STALL_DURATION, MAX_TIME_GAP
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.node import Node
@@ -42,7 +42,7 @@ from topicring.storage.errors import DiskFailedError
 
 _TIMER_RESOLUTION = 0.001  # uvloop rounds delays to this, also downward.
 _MIN_STALL = 0.05
-# Well below MAX_TIME_GAP, so that only a stall separates two events by that much.
+# Well below MAX_STALL_DURATION, so that only a stall separates two events by that much.
 _MAX_TIMER_DELAY = 5.0
 _BURST_WINDOW = 0.001
 _MAINTENANCE_INTERVAL = 30.0
@@ -261,7 +261,7 @@ class Driver:
         step, self._wall_offset = wall_offset - self._wall_offset, wall_offset
         # A snapshot can be as old as the last event, seconds before the timer's deadline.
         gap, self._last_event_time = now - self._last_event_time, now
-        if gap > MAX_TIME_GAP:
+        if gap > MAX_STALL_DURATION:
             self._begin_id_check(f"it did not run for {gap:.0f} s", True)
         elif abs(step) > MAX_TIME_GAP:
             is_stall = self._id_check is not None and self._id_check.is_stall
