@@ -44,8 +44,15 @@ def test_lagging_voter_of_three_never_confirms_a_restored_leader(is_restarted):
     assert group[1].member_id != 1 and group[2].member_id == 2
 
 
-@pytest.mark.parametrize(("voter_count", "dead_ids"), [(3, ()), (4, ()), (5, ()), (5, (5,))])
-@pytest.mark.parametrize("is_voter", [True, False], ids=["voter", "learner"])
+SPARE_MAJORITIES = [(3, ()), (4, ()), (5, ()), (5, (5,))]
+BARE_MAJORITIES = [(2, ()), (4, (4,)), (5, (4, 5))]
+
+
+@pytest.mark.parametrize(
+    ("voter_count", "dead_ids", "is_voter"),
+    [(*case, True) for case in SPARE_MAJORITIES]
+    + [(*case, False) for case in SPARE_MAJORITIES + BARE_MAJORITIES],
+)
 def test_one_fast_clock_is_set_back_without_an_election_or_a_new_id(
     voter_count, dead_ids, is_voter
 ):
@@ -76,16 +83,32 @@ def test_bare_majority_with_a_fast_clock_waits_for_the_other_voters(voter_count,
     group.commit_write()
 
 
-def test_one_returning_voter_ends_the_outage_of_a_bare_majority_with_a_fast_clock():
-    group = start_group(5)
-    for member_id in (4, 5):
+@pytest.mark.parametrize("fast_id", [2, 3])
+@pytest.mark.parametrize(("voter_count", "dead_ids"), [(4, (4,)), (5, (4, 5))])
+def test_one_returning_voter_ends_the_outage_of_a_bare_majority_with_a_fast_clock(
+    voter_count, dead_ids, fast_id
+):
+    group = start_group(voter_count)
+    for member_id in dead_ids:
         group[member_id].crash()
-    group[2].local.group_clock.offset += 24
+    group[fast_id].local.group_clock.offset += 100
     group.run_for(30)
     group[4].start()
-    group.run_until(lambda: group.leader)
+    group.run_until(lambda: group.leader, timeout=5)
     group.commit_write()
+    group.run_for(5)
+    assert abs(measure_lead(group[fast_id], group.leader)) < 0.01 and group[fast_id].is_current
     assert not group.counters["expired_ids"]
+
+
+def test_fast_clock_of_one_of_two_voters_needs_no_operator():
+    """The other voter may have been restored, so it changes its id."""
+    group = start_group(2, 1)
+    group[2].local.group_clock.offset += 100
+    group.run_for(30)
+    group.run_until_repaired()
+    assert abs(measure_lead(group[1], group[2])) < 0.01
+    assert group[2].member_id == 2
 
 
 def set_clock_rate(server, rate):

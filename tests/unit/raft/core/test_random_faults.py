@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import pytest
 
 from tests.support.raft.fuzzer import (
@@ -13,7 +15,7 @@ from tests.support.raft.fuzzer import (
     StreamFuzzer,
     run_seeds,
 )
-from topicring.raft.core import rules
+from topicring.raft.core import clocks, rules
 from topicring.raft.core.voter_clocks import VoterClocks
 
 
@@ -85,6 +87,14 @@ def test_fuzzer_finds_a_violation_if_any_voter_outvotes_a_clock(monkeypatch):
     monkeypatch.setattr(rules, "is_clock_outvoted", lambda *_: True)
     with pytest.raises(AssertionError, match=r"mismatch|stale|two leaders"):
         run_seeds(range(0, 300, 3), QuorumSnapshotFuzzer)  # Seeds with 3 voters.
+
+
+def test_fuzzer_finds_a_violation_if_only_the_leader_needs_no_majority(monkeypatch):
+    leader_rules = SimpleNamespace(**vars(rules))
+    leader_rules.find_majority_offset = lambda _, offsets: min(offsets)[0]
+    monkeypatch.setattr(clocks, "rules", leader_rules)
+    with pytest.raises(AssertionError, match=r"mismatch|stale"):
+        run_seeds(range(0, 300, 3), QuorumSnapshotFuzzer)
 
 
 def test_fuzzer_finds_two_leaders_if_a_candidate_ignores_a_single_clock(monkeypatch):
