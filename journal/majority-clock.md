@@ -41,6 +41,8 @@ A founder that stores the group late starts behind: it catches up, or changes it
 
 `test_hidden_snapshots.py` combines up to 2 slow or stopped clocks, pauses, and duplicates that are up to 12 s late, with ages from 15.0 s. Before these changes, 74 of its first 300 seeds gave a stale read or lost an entry. Now 3,000 pass.
 
+**Wrong tests.** The first scripted tests of 10.14 and 10.15 passed without the fix: an append that was in flight revealed the rollback by its index.
+
 ## What remains
 
 - The gap allows for the drift during the snapshot's 15 s, and about as long again. A restored voter that meets no witness for longer may gain 2% of that time.

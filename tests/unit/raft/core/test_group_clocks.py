@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.support.raft.group import Group
 from topicring.model.versions import PROTOCOL_VERSION_7
-from topicring.protocol.raft_messages import Ack, Append, Status, Vote, VoteRequest
+from topicring.protocol.raft_messages import Ack, Status, VoteRequest
 from topicring.raft.core.group_clock import MAX_TIME_GAP, MIN_SNAPSHOT_AGE, compute_founder_offset
 
 
@@ -125,6 +125,7 @@ def forget_write(group, resume_member, age):
     group.run_for(max(end_time - group.now, 0))
     for member_id in (1, 2):
         group[member_id].crash()
+    group.run_for(0.01)  # An append in flight would reveal the rollback.
     resume_member()
 
 
@@ -151,23 +152,31 @@ def test_slow_leader_does_not_hide_a_restored_voter(rate, slow_ids):
     check_no_leader_is_elected(group)
 
 
-@pytest.mark.parametrize("seed", range(4))
-@pytest.mark.parametrize("message_type", [Append, VoteRequest, Vote])
-def test_delayed_messages_do_not_hide_a_restored_voter(message_type, seed):
-    """Each is 10 s old when it arrives, so the restored voter seems only 11 s behind it."""
+def test_delayed_append_does_not_hide_a_restored_voter():
+    """The restored voter is only 11 s behind that append, which is 10 s behind the others."""
     group = start_group(5)
-    group.rng.seed(seed)
     resume_member = group[3].take_memory_snapshot()
+    group.run_for(10)
+    appends = group.intercept_messages(lambda _, receiver_id, __: receiver_id == 3)
+    group.run_until(lambda: appends)
+    group.intercept_messages(lambda *_: False)
+    forget_write(group, resume_member, 10)
+    group.deliver_messages(appends)
+    group.heal_partitions()
+    check_no_leader_is_elected(group)
 
-    def get_delays(_, receiver_id, message):
-        is_delayed = receiver_id == 3 and type(message) is message_type
-        if is_delayed and message_type is Append:
-            return [group.delay, 10.0]
-        return [10.0 if is_delayed and not getattr(message, "is_pre_vote", False) else group.delay]
+
+@pytest.mark.parametrize("candidate_id", [3, 4], ids=["restored candidate", "restored voter"])
+def test_delayed_election_messages_do_not_hide_a_restored_voter(candidate_id):
+    group = start_group(5)
+    forget_write(group, group[3].take_memory_snapshot(), MIN_SNAPSHOT_AGE + 0.2)
+
+    def get_delays(sender_id, receiver_id, message):
+        if type(message) is VoteRequest and sender_id in {3, 4, 5} - {candidate_id}:
+            return []
+        return [0.5 if receiver_id == 3 else group.delay]
 
     group.get_delays = get_delays
-    forget_write(group, resume_member, 21)
-    group.run_for(0.1)
     group.heal_partitions()
     check_no_leader_is_elected(group)
 
