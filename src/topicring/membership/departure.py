@@ -1,8 +1,9 @@
 """The `leave` command: the requests that it makes, and the slots that it must wait for."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
+from topicring.fencing.quarantine_store import QuarantineStore
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.lifecycle_state import Active, DiskFailed, Gateway, Left, LifecycleState
 from topicring.membership.unknown_slots import UnknownSlots
@@ -19,6 +20,8 @@ class Departure:
     def __init__(self, context: ReplicaContext, range_map: RangeMap) -> None:
         self.unknown_slots = UnknownSlots(context.disk, range_map, context.endpoint)
         self.released_group_ids: set[GroupId] = set()  # They have removed this process.
+        # `QuarantineStore.added_count` at the last check. A later copy delays the state `Left`.
+        self.checked_copy_count = 0
         self._context = context
         self._range_map = range_map
         self._request_count = 0  # Of the `leave` calls in progress.
@@ -28,15 +31,29 @@ class Departure:
         return self._request_count > 0
 
     async def leave(
-        self, get_state: Callable[[], LifecycleState], wake_main_loop: Callable[[], None]
+        self,
+        get_state: Callable[[], LifecycleState],
+        wake_main_loop: Callable[[], None],
+        quarantine: QuarantineStore,
+        check_copies: Callable[[], Awaitable[None]],
     ) -> None:
-        """Return once the state is `Left`."""
+        """Return once the state is `Left`. `check_copies` raises if a copy is still needed."""
+
+        async def check_quarantine() -> None:
+            added_count = quarantine.added_count
+            await check_copies()
+            self.checked_copy_count = added_count
+
+        await check_quarantine()
         started_at = self._context.runtime.get_time()
         self._request_count += 1
         wake_main_loop()
         try:
             while not isinstance(get_state(), Left):
-                if not isinstance(get_state(), Gateway):
+                if self.checked_copy_count != quarantine.added_count:
+                    await check_quarantine()
+                    wake_main_loop()
+                elif not isinstance(get_state(), Gateway):
                     await self._request_removal(get_state, started_at)
                 await asyncio.sleep(POLL_INTERVAL)
         except asyncio.CancelledError:

@@ -185,9 +185,11 @@ class MembershipLifecycle:
         await self._tasks.close()
         await self._close_replica()
 
-    async def leave(self) -> None:
+    async def leave(self, check_copies: Callable[[], Awaitable[None]]) -> None:
         """Return once no group gives this peer a slot, and its replica is deleted."""
-        await self._departure.leave(lambda: self._state, self._changed.notify)
+        await self._departure.leave(
+            lambda: self._state, self._changed.notify, self.quarantine, check_copies
+        )
 
     async def wait_for_fatal_error(self) -> TopicringError:
         """Return an error that only the operator, or a restart, can resolve."""
@@ -269,6 +271,7 @@ class MembershipLifecycle:
         return (
             self._departure.is_requested
             and self._is_unassigned()
+            and self._departure.checked_copy_count == self.quarantine.added_count
             and self._departure.is_released(self._fits_no_range())
             and not self._elector.list_campaigning_groups()
         )
@@ -495,6 +498,8 @@ class MembershipLifecycle:
     ) -> None:
         """The replica shares the segments that `open_state` has in memory."""
         if stored is None:
+            if self._copy.group_id is not None:  # `load_replica` may have quarantined it.
+                self.quarantine.added_count += 1
             self._copy.group_id = None
             self._enter_state(Unassigned())
             return
@@ -516,6 +521,7 @@ class MembershipLifecycle:
                 self._enter_state(DiskFailed(DiskFailedError(str(error)), None))
                 return
             await quarantine_replica(self._context.disk, error)
+            self.quarantine.added_count += 1
             self._copy.group_id = None
             self._enter_state(Unassigned())
             return

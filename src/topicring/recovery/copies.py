@@ -1,7 +1,6 @@
 """Reads the copies that a peer offers to a recovery, and sends parts of them to other peers."""
 
 import asyncio
-import contextlib
 import functools
 import itertools
 import math
@@ -61,6 +60,7 @@ class CopyReader:
         self._exports: dict[ChunkRequest, Iterator[bytes]] = {}  # By the next expected request.
         # A read delays the log's writes, and a peer that waits to delete a copy repeats its survey.
         self._reports: dict[object, list[MemberReport]] = {}  # By the state of the quarantine.
+        self._has_omitted_copy = False  # Whether `_reports` lack one because of a read error.
         self._inspection_lock = asyncio.Lock()  # A survey inspects all copies of a peer at once.
         context.endpoint.register(FETCH_CHUNK, self._handle_chunk_request)
         context.endpoint.register(FETCH_COPY_ROWS, self._handle_row_request)
@@ -69,8 +69,13 @@ class CopyReader:
     def get_replica(self) -> Replica | None:
         return self._membership.replica or self._membership.fenced_replica
 
-    async def describe_quarantined_copies(self) -> list[MemberReport]:
-        """Return every readable copy that this peer has given up, oldest first."""
+    async def describe_quarantined_copies(
+        self, omits_unreadable: bool = False
+    ) -> list[MemberReport]:
+        """Return every intact copy that this peer has given up, oldest first.
+
+        A copy with a read error may be intact, so that raises unless it `omits_unreadable`.
+        """
         local, replica = self._context.endpoint.local, self._membership.replica
         # It may still be catching up. Without a leader, the survey inspects the replica itself.
         retention = self._membership.retention
@@ -87,20 +92,33 @@ class CopyReader:
         if self._membership.is_copy_inaccessible:
             return []
         key = self._membership.quarantine.added_count, *await self._context.disk.list_quarantined()
-        if (reports := self._reports.get(key)) is None:
-            reports = [describe_stored_copy(copy, local) async for copy in self._load_copies()]
-            self._reports = {key: reports}
+        reports = self._reports.get(key)
+        if reports is None or (self._has_omitted_copy and not omits_unreadable):
+            omitted_names: list[str] = []
+            copies = self._load_copies(omitted_names if omits_unreadable else None)
+            reports = [describe_stored_copy(copy, local) async for copy in copies]
+            self._reports, self._has_omitted_copy = {key: reports}, bool(omitted_names)
         return reports
 
     def clear_reports(self) -> None:
         """An operator may have replaced a directory under the same name."""
         self._reports = {}
 
-    async def _load_copies(self) -> AsyncGenerator[StoredReplica]:
+    async def _load_copies(
+        self, omitted_names: list[str] | None = None
+    ) -> AsyncGenerator[StoredReplica]:
+        """With `omitted_names`, a read error adds the copy's name to it instead of raising."""
         disk, ring_id = self._context.disk, self._context.endpoint.ring_id
         for name in await disk.list_quarantined():
-            with contextlib.suppress(CorruptDataError):
+            try:
                 stored = await load_quarantined_copy(self._context, name)
+            except CorruptDataError:
+                continue
+            except DiskFailedError:
+                if omitted_names is None:
+                    raise
+                omitted_names.append(name)
+            else:
                 has_data = stored.snapshot.point.index or stored.entries
                 if has_data and stored.identity.ring_id == ring_id:
                     yield stored
@@ -123,10 +141,12 @@ class CopyReader:
         await repair_state(self._context, replay, peers, min(max_lost_count, stated_count))
         return replay.state
 
-    async def inspect_copy(self, identity: Identity, has_rows: bool = True) -> StateSummary:
-        """Unless it `has_rows`, it needs no memory for rows, and its counts of rows are invalid."""
+    async def inspect_copy(
+        self, identity: Identity, log: StoredReplica | None = None
+    ) -> StateSummary:
+        """With the copy's `log`, it reads no segment, and its counts of rows are invalid."""
         async with self._inspection_lock:
-            replay, committed_requests = await self._replay_log(identity, has_rows)
+            replay, committed_requests = await self._replay_log(identity, log is None, log)
             state = replay.state
             unreadable_keys = await self._context.runtime.run_in_worker(
                 functools.partial(find_unreadable_keys, state)
@@ -157,24 +177,25 @@ class CopyReader:
         ]
 
     async def _replay_log(
-        self, identity: Identity | None, has_rows: bool = True
+        self, identity: Identity | None, has_rows: bool = True, stored: StoredReplica | None = None
     ) -> tuple[LogReplay, dict[bytes, int]]:
         """Return the finished replay of all entries, and its `StateSummary.committed_requests`.
 
         It shares the segments that the open replica has, so only the others take memory.
+        `stored` is the quarantined copy of `identity`, if the caller has loaded it.
         """
         manifest, replica = self._context.manifest, self.get_replica()
         run_in_worker = self._context.runtime.run_in_worker
         commands: Iterable[tuple[int, DecodedCommand]]
         if identity is None:
             return LogReplay(manifest, Content(())), {}
-        if replica and replica.identity == identity:
+        if stored is None and replica and replica.identity == identity:
             capture, commands = RangeCapture(replica.state), [*replica.machine.pending.items()]
             acknowledged_index = replica.log.acknowledged_index
             # A survey writes nothing, because the disk may be full or failing.
             content = await run_in_worker(lambda: capture.persist(MemoryFileStore()))
             shared = capture.get_shared_segments()
-        elif stored := await self._find_copy(identity):
+        elif stored := stored or await self._find_copy(identity):
             content = Content(stored.snapshot.chunks, stored.snapshot.files)
             commands = list_commands(stored, manifest)
             acknowledged_index = stored.hard_state.acknowledged_index
@@ -328,6 +349,11 @@ async def load_quarantined_copy(context: ReplicaContext, name: str) -> StoredRep
             f"peer {context.endpoint.local.name} cannot read {name} in its data directory "
             f"({error}); repair it, or move it elsewhere to give up that copy"
         ) from error
+
+
+async def load_quarantined_log(context: ReplicaContext, name: str) -> StoredReplica:
+    """Verify only the log. It says which writes the copy has, whatever the damage to its files."""
+    return await context.disk.load_quarantined(name, lambda _: None)
 
 
 def describe_stored_copy(stored: StoredReplica, peer: PeerInfo) -> MemberReport:

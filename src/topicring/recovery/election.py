@@ -145,7 +145,7 @@ class ConfirmedElection:
             called_peers.add(peer)
             with contextlib.suppress(TopicringError):
                 reply = await fetch_survey_reply(
-                    endpoint, peer, self._membership.fences, CALL_TIMEOUT
+                    endpoint, peer, self._membership.fences, CALL_TIMEOUT, omits_unreadable=True
                 )
                 replies[peer.name] = reply
 

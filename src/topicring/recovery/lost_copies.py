@@ -10,13 +10,18 @@ from topicring.fencing.fence import Fence
 from topicring.gossip.gossip import Gossip
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.errors import TopicringError, UnavailableError
-from topicring.recovery.copies import CopyReader
-from topicring.recovery.quarantine import summarize_quarantined_copy
+from topicring.recovery.copies import CopyReader, load_quarantined_copy, load_quarantined_log
+from topicring.recovery.quarantine import (
+    UnreadableLog,
+    is_summary_final,
+    summarize_quarantined_copy,
+)
 from topicring.recovery.ranking import Copy, list_copies
 from topicring.recovery.redundancy import list_owners
 from topicring.recovery.restoration import find_lost_copies
 from topicring.recovery.survey import SurveyedCopy, fetch_survey_replies
 from topicring.replica.context import ReplicaContext
+from topicring.storage.errors import CorruptDataError, DiskFailedError
 
 logger = logging.getLogger(__name__)
 
@@ -40,9 +45,10 @@ class LostCopyMonitor:
         self._gossip = gossip
         self._membership = membership
         self._added_count = -1  # That of the `QuarantineStore` when `_holders` were read.
-        self._holders: dict[str, SurveyedCopy | None] = {}  # By directory. None if it is corrupt.
+        self._holders: dict[str, SurveyedCopy | UnreadableLog] = {}  # By directory.
         self._compared_fences: list[Fence] | None = None  # None until every owner has answered.
         self._replayed_names: set[str] = set()  # Their holders have a complete `StateSummary`.
+        self._damages: dict[str, str | None] = {}  # Of the copies with lost writes, by directory.
         self._notices: list[str] = []
         self._unowned_names: list[str] = []  # Of the copies with keys whose owner did not answer.
         self._copies = copies
@@ -98,13 +104,29 @@ class LostCopyMonitor:
             }
             self._added_count, self._compared_fences = added_count, None
             self._replayed_names.clear()
+            self._damages.clear()
+            return
+        for name in names:
+            if not is_summary_final(self._holders[name]):
+                self._holders[name] = await summarize_quarantined_copy(self._context, store, name)
+                self._compared_fences = None
 
     async def _compare_copies(self) -> None:
         if (fences := self._membership.fences.fences) == self._compared_fences:
             return
-        notices, unowned_names = [], []
+        notices, unowned_names, is_final = [], [], True
         for name, holder in self._holders.items():
-            if holder is None or holder.member.identity.ring_id != self._context.endpoint.ring_id:
+            if isinstance(holder, UnreadableLog):
+                origins = self._membership.quarantine.origins
+                if holder.may_have_lost_writes(fences, origins, self._gossip.range_map):
+                    is_final = False  # The range map may still lack its group.
+                    notices.append(
+                        f"{name} in the data directory may have acknowledged writes that the ring "
+                        f"lacks, and its log is unreadable ({holder.reason}). Repair it and "
+                        "restart the peer, or move it elsewhere"
+                    )
+                continue
+            if holder.member.identity.ring_id != self._context.endpoint.ring_id:
                 continue
             copies = list(list_copies([holder]))
             owners = await self._fetch_owners(copies)
@@ -112,13 +134,29 @@ class LostCopyMonitor:
             if any(owned.find_gaps(copy.interval) for copy in copies):
                 unowned_names.append(name)
             if lost := ", ".join(map(str, await self._find_lost_intervals(name, holder, owners))):
+                is_final &= name in self._replayed_names
+                if name not in self._damages:
+                    self._damages[name] = await self._find_damage(name)
+                damage = self._damages[name]
+                repair_step = f"repair it ({damage}), and " if damage else ""
                 notices.append(
                     f"{name} in the data directory has writes to {lost} that the ring lacks, and "
-                    "they may have been acknowledged. To revert to that copy, run `topicring "
-                    f"recover --restore {holder.group_id:016x}`; otherwise move it elsewhere"
+                    f"they may have been acknowledged. To revert to that copy, {repair_step}run "
+                    f"`topicring recover --restore {holder.group_id:016x}`; otherwise move it "
+                    "elsewhere"
                 )
         self._notices, self._unowned_names = notices, unowned_names
-        self._compared_fences = None if unowned_names else fences
+        self._compared_fences = fences if is_final and not unowned_names else None
+
+    async def _find_damage(self, name: str) -> str | None:
+        """Return why a recovery cannot use the copy."""
+        try:
+            await load_quarantined_copy(self._context, name)
+        except CorruptDataError as error:
+            return str(error)
+        except DiskFailedError as error:
+            return str(error.__cause__)
+        return None
 
     async def _find_lost_intervals(
         self, name: str, holder: SurveyedCopy, owners: list[Copy]
@@ -132,7 +170,12 @@ class LostCopyMonitor:
             return list(IntervalSet(choice.interval for choice in choices if choice.copy))
 
         if name not in self._replayed_names and compare_copy():
-            state = await self._copies.inspect_copy(holder.member.identity, has_rows=False)
+            try:
+                log = await load_quarantined_log(self._context, name)
+                state = await self._copies.inspect_copy(log.identity, log)
+            except (CorruptDataError, DiskFailedError) as error:
+                logger.warning("cannot replay the log of %s: %s", name, error)
+                return compare_copy()
             self._holders[name] = holder = dataclasses.replace(holder, state=state)
             self._replayed_names.add(name)
         return compare_copy()

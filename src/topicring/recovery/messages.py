@@ -119,6 +119,8 @@ class LossReport(msgspec.Struct, array_like=True):
 
 
 SURVEY_PEER: Method[SurveyRequest, SurveyReply] = Method(61, SurveyRequest, SurveyReply)
+# Omits a quarantined copy with a read error, instead of failing. Needs protocol version 7.
+SURVEY_READABLE_COPIES: Method[SurveyRequest, SurveyReply] = Method(181, SurveyRequest, SurveyReply)
 # Returns the state that results from applying the member's whole log.
 INSPECT_COPY: Method[Identity, StateSummary] = Method(62, Identity, StateSummary)
 TAKE_OVER: Method[TakeoverRequest, bool] = Method(63, TakeoverRequest, bool)

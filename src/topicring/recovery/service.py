@@ -1,6 +1,7 @@
 """Every peer's part in a recovery: it reports its copy, and may be told to take keys over."""
 
 import asyncio
+import functools
 
 from msgspec.structs import replace
 
@@ -48,6 +49,10 @@ class RecoveryService:
         self._promised_generation = 0
         self._takeover_lock = asyncio.Lock()
         context.endpoint.register(messages.SURVEY_PEER, self._handle_survey)
+        context.endpoint.register(
+            messages.SURVEY_READABLE_COPIES,
+            functools.partial(self._handle_survey, omits_unreadable=True),
+        )
         context.endpoint.register(messages.INSPECT_COPY, self._handle_inspection)
         context.endpoint.register(messages.FIND_MISSING_REQUESTS, self._handle_request_search)
         context.endpoint.register(messages.TAKE_OVER, self._handle_older_takeover)
@@ -55,7 +60,9 @@ class RecoveryService:
         context.endpoint.register(grant_check.TAKE_OVER_GRANTED, self._handle_takeover)
         context.endpoint.register(grant_check.TAKE_OVER_GRANTED_IMPORTS, self._handle_takeover)
 
-    async def _handle_survey(self, request: messages.SurveyRequest, sender: Sender) -> SurveyReply:
+    async def _handle_survey(
+        self, request: messages.SurveyRequest, sender: Sender, omits_unreadable: bool = False
+    ) -> SurveyReply:
         self._fences.receive_fences(request.fences, sender.peer)
         if self._takeover_lock.locked():
             raise UnavailableError(
@@ -73,7 +80,7 @@ class RecoveryService:
         quarantine = membership.quarantine
         quarantined = [
             replace(copy, is_diverged=quarantine.origins.get(copy.identity) is CopyOrigin.DIVERGED)
-            for copy in await self._copies.describe_quarantined_copies()
+            for copy in await self._copies.describe_quarantined_copies(omits_unreadable)
         ]
         replica = self._copies.get_replica()
         tombstones = None if membership.is_copy_inaccessible else membership.tombstones.tombstones

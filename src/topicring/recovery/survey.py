@@ -12,6 +12,7 @@ from topicring.fencing.fence import Fence
 from topicring.fencing.fences import FenceSet
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.model.versions import PROTOCOL_VERSION_7
 from topicring.protocol.method import CallError, NoReplyError
 from topicring.protocol.raft_state import DiskTrust, ElectorEvidence, Tombstone, WatermarkEvidence
 from topicring.raft.core import rules
@@ -20,6 +21,7 @@ from topicring.recovery.messages import (
     FIND_MISSING_REQUESTS,
     INSPECT_COPY,
     SURVEY_PEER,
+    SURVEY_READABLE_COPIES,
     MemberReport,
     RequestSearch,
     StateSummary,
@@ -87,20 +89,32 @@ class Survey:
 
 
 async def fetch_survey_reply(
-    endpoint: Endpoint, peer: PeerInfo, fences: FenceSet, timeout: float
+    endpoint: Endpoint,
+    peer: PeerInfo,
+    fences: FenceSet,
+    timeout: float,
+    omits_unreadable: bool = False,
 ) -> SurveyReply:
-    """Survey one peer, and ask for no promise."""
-    return await endpoint.call(peer, SURVEY_PEER, SurveyRequest(fences.fences, None), timeout)
+    """Survey one peer, and ask for no promise.
+
+    Unless it `omits_unreadable`, a read error in a quarantined copy fails the call.
+    """
+    is_partial = omits_unreadable and peer.version >= PROTOCOL_VERSION_7
+    method = SURVEY_READABLE_COPIES if is_partial else SURVEY_PEER
+    return await endpoint.call(peer, method, SurveyRequest(fences.fences, None), timeout)
 
 
 async def fetch_survey_replies(
     endpoint: Endpoint, peers: Iterable[PeerInfo], fences: FenceSet, timeout: float
 ) -> list[SurveyReply]:
-    """Survey `peers` at once, learn their fences, and return one reply for each name."""
+    """Survey `peers` at once, learn their fences, and return one reply for each name.
+
+    A reply may omit quarantined copies, so it does not prove that a peer has none.
+    """
 
     async def fetch_reply(peer: PeerInfo) -> SurveyReply | None:
         with contextlib.suppress(TopicringError):
-            return await fetch_survey_reply(endpoint, peer, fences, timeout)
+            return await fetch_survey_reply(endpoint, peer, fences, timeout, omits_unreadable=True)
         return None
 
     results = await gather_results(*map(fetch_reply, dict.fromkeys(peers)))

@@ -146,8 +146,7 @@ class Peer:
 
     async def leave(self) -> None:
         """Leave the exchange permanently. Call `stop` afterwards."""
-        await self._lost_copies.check_departure()
-        await self.membership.leave()
+        await self.membership.leave(self._lost_copies.check_departure)
         self.gossip.roster.report_departure()
 
     async def request_stop(self) -> StopDecision:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Protocol, TypeVar
 
+from topicring.model.ring import GroupId
 from topicring.protocol.raft_state import Entry, HardState
 from topicring.storage.disk import (
     ContentVerifier,
@@ -163,6 +164,10 @@ class DataDirectory:
         self, name: str, verify: ContentVerifier = verify_content
     ) -> StoredReplica:
         operation = partial(self._store.load_quarantined, name, verify)
+        return await self._submit("load_quarantined", Lane.BACKGROUND, operation)
+
+    async def read_quarantined_group_id(self, name: str) -> GroupId | None:
+        operation = partial(self._store.read_quarantined_group_id, name)
         return await self._submit("load_quarantined", Lane.BACKGROUND, operation)
 
     async def delete_quarantined(self, name: str) -> None:

@@ -185,6 +185,9 @@ class Disk(Protocol):
         By default it verifies every byte. A read error raises `DiskFailedError`.
         """
 
+    async def read_quarantined_group_id(self, name: str) -> GroupId | None:
+        """Read only the header of the copy's log. Return None if that is unreadable."""
+
     async def delete_quarantined(self, name: str) -> None: ...
 
     async def free_files(self) -> None:

@@ -157,6 +157,15 @@ class LogFile:
             log.file_bytes = log.length
         return log, entries
 
+    @classmethod
+    def read_header(cls, file_system: FileSystem, path: str) -> LogHeader:
+        """Verify only the first record."""
+        log = cls(file_system.open_file(path), path)
+        status = file_system.find_status(path)
+        for record in log._read_records(_HEADER_OFFSET, status.byte_count if status else 0):
+            return msgspec.msgpack.decode(record.decompress(), type=LogHeader)
+        raise log._build_damage_error(_HEADER_OFFSET)
+
     def append_entries(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
         """Store `hard_state` and `entries`, which replace all from `entries[0].index` on."""
         self._check_entries(entries)

@@ -10,6 +10,7 @@ import threading
 from collections import deque
 from collections.abc import Callable, Container, Iterator, Sequence
 
+from topicring.model.ring import GroupId
 from topicring.protocol.raft_state import Entry, HardState
 from topicring.runtime.files import TEMPORARY_SUFFIX, is_out_of_space
 from topicring.storage.disk import (
@@ -268,6 +269,12 @@ class ReplicaStore:
                 raise error.__cause__ from None
             raise
         return stored
+
+    def read_quarantined_group_id(self, name: str) -> GroupId | None:
+        path = f"{self._data_directory}/{name}/{LOG_NAME}"
+        with contextlib.suppress(CorruptDataError, OSError):
+            return LogFile.read_header(self._file_system, path).identity.group_id
+        return None
 
     def delete_quarantined(self, name: str) -> None:
         self._delete_copy(f"{self._data_directory}/{name}")

@@ -13,7 +13,7 @@ from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.recovery import RecoveryGrant, RecoveryOptions
 from topicring.recovery import procedure
 from topicring.recovery.grant_check import CHECK_FENCE
-from topicring.recovery.messages import SURVEY_PEER, Import
+from topicring.recovery.messages import SURVEY_PEER, SURVEY_READABLE_COPIES, Import
 from topicring.recovery.planner import Assignment
 from topicring.recovery.survey import Survey, SurveyedGroup
 
@@ -54,7 +54,7 @@ class FakeRing:
     async def _call_peer(self, peer, method, *_):
         if peer.name in self.failing_names or peer.name not in self.later_replies:
             raise UnavailableError(f"{peer.name} is down")
-        if method is SURVEY_PEER:
+        if method in (SURVEY_PEER, SURVEY_READABLE_COPIES):
             return self.later_replies[peer.name]
         if method is not CHECK_FENCE:
             self.takeover_names.append(peer.name)

@@ -229,7 +229,32 @@ async def test_peer_with_space_deletes_only_retained_and_excess_copies(
 async def test_corrupt_copy_is_deleted_only_in_a_healthy_ring(
     ring, monkeypatch, change, are_owners_confirmed, expected
 ):
-    vars(ring).update(change, copies=[None])
+    vars(ring).update(change, copies=[quarantine.UnreadableLog("", True)], fences=[])
     confirm_owners = mock.AsyncMock(return_value=are_owners_confirmed)
     monkeypatch.setattr(quarantine, "confirm_owners", confirm_owners)
     assert bool(await delete_copy(ring)) == expected
+
+
+@pytest.mark.parametrize(
+    ("is_corrupt", "group_id", "has_fence", "diverged_id", "expected"),
+    [
+        pytest.param(False, None, False, None, True, id="read error"),
+        pytest.param(True, None, False, None, False, id="no recovery"),
+        pytest.param(True, None, True, None, True, id="unknown group"),
+        pytest.param(True, 1, True, None, True, id="dead group"),
+        pytest.param(True, 2, True, None, False, id="new owner"),
+        pytest.param(True, 3, True, None, False, id="live at the recovery"),
+        pytest.param(True, 4, True, None, True, id="unknown to the recovery"),
+        pytest.param(True, 2, False, 2, True, id="diverged"),
+        pytest.param(True, 2, False, 1, False, id="another copy has diverged"),
+    ],
+)
+def test_unreadable_log_may_have_lost_writes(
+    is_corrupt, group_id, has_fence, diverged_id, expected
+):
+    fences = [Fence(100, (LOW,), (1,), (3,), ())] if has_fence else []
+    identity = replace(OWN.member.identity, group_id=diverged_id)
+    origins = {identity: CopyOrigin.DIVERGED} if diverged_id else {}
+    range_map = SimpleNamespace(get_record={2: SimpleNamespace(generation=100, interval=LOW)}.get)
+    log = quarantine.UnreadableLog("", is_corrupt, group_id)
+    assert log.may_have_lost_writes(fences, origins, range_map) == expected
