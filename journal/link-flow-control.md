@@ -14,7 +14,7 @@ Bytes wait where they can still be reordered, dropped or refused, as early on th
 | The link's queue | 32 KiB of writes, or one of each lane | Raft's frames pass it, and expired frames leave it. |
 | The entry peer's or relay's `WriteQueue` | 40% of a write's time | `overloaded`, with nothing sent |
 | The leader's `WriteQueue` | Up to 12 s | `overloaded`, which the sender repeats for a while |
-| The client's window | What does not get refused, or take 6 s | The call waits, and is refused unsent at its deadline. |
+| The client's window | What does not get refused, or take 6 s | The call waits in order of arrival, and is refused unsent at its deadline. |
 
 The entry peer reuses the leader's queue class, with "left the link's queue" for "committed". It takes no ticket while no link has a backlog.
 
@@ -32,6 +32,8 @@ The entry peer reuses the leader's queue class, with "left the link's queue" for
 - **A retry budget in the client.** First attempts alone filled a downlink, timeouts then made outcomes unknown, and their retries were exempt: 65% unknown.
 - **A window that always lets one request through.** 3 clients with one batch of 1 MB each kept the leader's downlink full, its uplink fell to 27%, and it handed over. Batches now shrink while they wait, and refused bytes stay in the window for up to 4 s.
 - **Waiting under the call's key.** After 15 s the peers check such a write like a late copy, and merge it with no other. A call now waits first.
+- **A window without a queue, for all writes and all refusals.** It failed loads that 0.6.0 completes ([10.85](bugs/bug-10.85-window-starves-batches.md), [10.86](bugs/bug-10.86-batches-delay-single-writes.md)).
+- **"The window can be deleted."** With only `Retry-After` and the batch sizes, batches of 50 committed 3% of the capacity, with 78% unknown and 5 new terms. Single writes committed 25%, with 3.7% unknown and 2 new terms.
 - **A fixed pause for a member that is behind.** Uploads make every follower slightly late, so the leader's uplink was 85% busy. The pause now ends when the member has caught up: 95%.
 - **"A quarter of the uplink is wasted."** The benchmark's range trained its dictionary between the two phases, and an entry of 50 rows grew from 33 to 40 KB. It now loads 30,000 rows first.
 
@@ -43,7 +45,8 @@ The entry peer reuses the leader's queue class, with "left the link's queue" for
 |---|--:|--:|--:|--:|
 | Single, 1 KB (2 runs) | 436; 440 | 88%; 86% | 0; 0.06%, before a waiting call kept time for a retry | 0 |
 | Batches of 50 | 446 | 100% | 0 | 0 |
-| The same over plain HTTP, where a refusal needs a cancellation | 432 | 101% | 0 | 0 |
+| Single, and batches of 50, with the client's queue (the other rows predate it) | 372; 441 | 105%; 102% | 0 | 0 |
+| Batches of 50 over plain HTTP, where a refusal needs a cancellation | 432 | 101% | 0 | 0 |
 | Default bulk calls | 470 | 95% | 0 | 0 |
 | Rows of 6 KB | 104 | 103% | 0 | 0 |
 | Rows of 6 KB, 2 followers of 0.6.0 | 96 | 84% | 0 | 0 |
@@ -61,6 +64,7 @@ On unlimited links, in 3 alternating runs, which include this release's other ch
 ## Open
 
 - Under such a load, followers still log that they are impaired, since uploads share their downlinks.
+- Under congestion, a write that has waited for 37 s of its default 60 s is refused unsent. A client of 0.6.0 kept trying until 58 s.
 - A client does not know the ranges. So one congested range also slows its writes to the others.
 - Large frames of one link keep their order, so a page of many megabytes delays the next reply of over 16 KiB.
 - A peer of 0.6.0 gets whole frames, so one large reply to it still delays Raft's frames.

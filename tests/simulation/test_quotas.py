@@ -6,6 +6,7 @@ import pytest
 from tests.support.simulation.gateways import add_gateway
 from tests.support.simulation.script import define_script_test
 from topicring.coordinator.quotas import BURST_SECONDS, CHARGE_REFUNDABLE_ROWS, Charge
+from topicring.model import error_texts
 from topicring.model.errors import (
     OverloadedError,
     QuotaExceededError,
@@ -61,6 +62,7 @@ async def test_write_rate_is_shared_by_coordinators_and_covers_small_writes(cont
         except OverloadedError as error:
             message = str(error)
     assert "write rate of 200" in message
+    assert error_texts.infer_reason(message) == "write_rate"
     assert 200 * 20 <= admitted_count < 200 * (BURST_SECONDS + 30)
     await coordinators[0].charge_rows(Charge("other", 1000, 0, 200), 5)
 

@@ -373,7 +373,8 @@ class BulkWrite:
         def build_body() -> bytes:
             nonlocal body_bytes, start_time
             if body_bytes:
-                record_attempt(failed_share=1.0)
+                if not call.is_rate_limited:  # Parts would only need more attempts.
+                    record_attempt(failed_share=1.0)
                 # The next part may lack some of these rows.
                 batch.record_error(call.unknown_outcome or _NOT_SENT, batch.sent)
             batch.select_next_part(sizer.get_max_bytes(start_time := clock()))

@@ -3,9 +3,13 @@
 See journal/link-flow-control.md.
 """
 
+import bisect
+import contextlib
 import heapq
+import itertools
 import math
 import threading
+from collections.abc import Callable, Iterator
 
 from topicring.model.api import RegisterRequest
 
@@ -74,8 +78,34 @@ class BatchSizer:
         self._expiry = now + BATCH_SIZE_LIFETIME
 
 
+class UploadQueue:
+    """Orders the writes that wait for any URL's window, so that later ones starve none."""
+
+    def __init__(self) -> None:
+        self._lock = threading.RLock()  # The garbage collector may end an abandoned wait.
+        self._sequence = itertools.count()
+        self._entries: list[tuple[bool, int]] = []  # Sorted.
+
+    @contextlib.contextmanager
+    def enqueue_write(self, is_urgent: bool) -> Iterator[Callable[[], int]]:
+        """Yield a function that counts the writes ahead. An urgent write continues a call."""
+        entry = not is_urgent, next(self._sequence)
+
+        def get_index() -> int:
+            with self._lock:
+                return bisect.bisect_left(self._entries, entry)
+
+        with self._lock:
+            bisect.insort(self._entries, entry)
+        try:
+            yield get_index
+        finally:
+            with self._lock:
+                del self._entries[get_index()]
+
+
 class UploadWindow:
-    """Bounds the bytes of all calls' writes to one URL, once that URL has shown congestion.
+    """Bounds the bytes of batches, or of other writes, to one URL, once it has shown congestion.
 
     A peer can refuse a body only after it has crossed the peer's downlink. So the excess of an
     overload, and every retry, must wait in the client.
@@ -85,13 +115,14 @@ class UploadWindow:
         self._lock = threading.RLock()  # The garbage collector may end an abandoned upload.
         self._max_bytes = math.inf
         self._used_bytes = 0
+        self._last_upload_bytes = 0  # Estimates those of each waiting write.
         self._refusals: list[tuple[float, int]] = []  # A heap of release times, with their bytes.
         self._decrease_time = self._expiry = -math.inf
 
-    def is_open(self, now: float, is_urgent: bool, has_waited: bool = False) -> bool:
-        """Return whether a body of any size may be sent now.
+    def is_open(self, now: float, queue_index: int, has_waited: bool = False) -> bool:
+        """Return whether a body of any size fits now, beside the `queue_index` writes ahead of it.
 
-        An urgent one continues a call. One that `has_waited`, for another URL, shows a congestion.
+        A write that `has_waited`, for another URL, shows a congestion.
         """
         with self._lock:
             while self._refusals and self._refusals[0][0] <= now:
@@ -99,14 +130,15 @@ class UploadWindow:
             if now >= self._expiry:  # All waiting calls would take a URL without a limit at once.
                 self._max_bytes = self._used_bytes + MIN_WINDOW_BYTES if has_waited else math.inf
                 self._expiry = now + WINDOW_LIFETIME if has_waited else -math.inf
-            elif self._used_bytes >= self._max_bytes * (2 if is_urgent else 1):
+            elif self._used_bytes + queue_index * self._last_upload_bytes >= self._max_bytes:
                 self._expiry = now + WINDOW_LIFETIME
                 return False
             return True
 
     def start_upload(self, body_bytes: int) -> None:
         with self._lock:
-            self._used_bytes += body_bytes + REQUEST_OVERHEAD_BYTES
+            self._last_upload_bytes = body_bytes + REQUEST_OVERHEAD_BYTES
+            self._used_bytes += self._last_upload_bytes
 
     def finish_upload(
         self, body_bytes: int, start_time: float, now: float, status: int | None
@@ -117,7 +149,7 @@ class UploadWindow:
             # A late error shows the outage of one range, which must not delay writes to the others.
             if now - start_time >= CONGESTED_DURATION and (is_saved or status is None):
                 self._decrease_limit(self._used_bytes, 1.0, start_time, now)
-            elif is_saved and 2 * self._used_bytes >= self._max_bytes:
+            elif is_saved and start_time + WINDOW_LIFETIME <= self._expiry:  # It limits the rate.
                 self._max_bytes += WINDOW_GROWTH * byte_count
             self._used_bytes -= byte_count
 

@@ -12,7 +12,7 @@ import msgspec
 
 from topicring.client.claims import decode_claims
 from topicring.client.effects import HttpRequest, HttpResponse, Procedure, Reply, TransportFailure
-from topicring.client.pacing import BatchSizer, UploadWindow
+from topicring.client.pacing import BatchSizer, UploadQueue, UploadWindow
 from topicring.client.peers import PeerSelector, is_confidential, normalize_url
 from topicring.client.refusals import decode_error, is_state_dependent, may_have_accepted_token
 from topicring.model.api import (
@@ -53,8 +53,8 @@ RESPONSE_MARGIN = 1.0
 URLS_PER_ROUND = 3
 MIN_BACKOFF = 0.1
 MAX_BACKOFF = 2.0
-# A write that waits for an `UploadWindow` asks again after this share of its wait so far.
-WINDOW_POLL_SHARE = 0.25
+# A write that waits for an `UploadWindow` asks again after this long for each write ahead of it.
+WINDOW_POLL_INTERVAL = 0.001
 MIN_WINDOW_POLL_INTERVAL = 0.01
 # By default, a client that has never reached a peer gives up after this many tries of each URL.
 FIRST_CONTACT_TRIES = 2
@@ -117,7 +117,9 @@ class Session:
         self.clock = clock
         self.selector = PeerSelector()
         self.batch_sizer = BatchSizer()
-        self._upload_windows: dict[tuple[int, str], UploadWindow] = {}  # By process id and URL.
+        # By process id, since a forked child has none of its parent's requests, and by `is_bulk`.
+        self._upload_queues: dict[tuple[int, bool], UploadQueue] = {}
+        self._upload_windows: dict[tuple[int, bool, str], UploadWindow] = {}  # And by URL.
         # Has no state, so forked processes never share idempotency keys.
         self.rng = random.SystemRandom()
         self.has_reached_peer = False
@@ -146,9 +148,12 @@ class Session:
         """Of the token, in descriptors a second. 0 means no limit."""
         return claims.write_rate if (claims := decode_claims(self._token)) else 0
 
-    def get_upload_window(self, url: str) -> UploadWindow:
-        """A forked child has none of its parent's requests in flight."""
-        key = os.getpid(), url
+    def get_upload_queue(self, is_bulk: bool) -> UploadQueue:
+        key = os.getpid(), is_bulk
+        return self._upload_queues.get(key) or self._upload_queues.setdefault(key, UploadQueue())
+
+    def get_upload_window(self, url: str, is_bulk: bool) -> UploadWindow:
+        key = os.getpid(), is_bulk, url
         return self._upload_windows.get(key) or self._upload_windows.setdefault(key, UploadWindow())
 
     def get_publisher(self) -> str:
@@ -197,7 +202,7 @@ class RequestAttempts:
         self._session = session
         self._close_count = session.close_count
         self._is_write = is_write
-        self._should_rotate = is_write and is_bulk
+        self._is_bulk = is_bulk
         self._urls = session.write_urls if is_write else session.urls
         self._headers = session.build_write_headers(idempotency_key) if is_write else {}
         self._headers["Content-Type"] = "application/json"
@@ -233,6 +238,7 @@ class RequestAttempts:
         # Set once a refusal came from a proxy, or through one, which may have sent another copy.
         self.has_unproven_refusal = False
         self.is_direct = True  # Of the last response.
+        self.is_rate_limited = False  # The last failure was a refusal by the token's write rate.
         self._foreign_urls: set[str] = set()  # Those at which another server than a peer answers.
 
     @property
@@ -314,9 +320,10 @@ class RequestAttempts:
             else:
                 session.selector.record_success(self._url)
                 return result
+            self.is_rate_limited = failure.reason == ErrorReason.WRITE_RATE
             if isinstance(failure, OutcomeUnknownError):
                 self.unknown_outcome = failure
-            elif isinstance(failure, OverloadedError):
+            elif isinstance(failure, OverloadedError) and not self.is_rate_limited:
                 self.record_overload(1.0)
             if is_retryable(failure) or self._url in self._foreign_urls:
                 self.avoid_peer()
@@ -335,24 +342,28 @@ class RequestAttempts:
         """Choose `_url`, and wait for its window. Return False if the call must end."""
         session = self._session
         now = start_time = session.clock()
-        self._url = session.selector.choose_url(self._urls, now, self._should_rotate)
-        while not session.get_upload_window(self._url).is_open(now, is_urgent, now > start_time):
-            delay = max(WINDOW_POLL_SHARE * (now - start_time), MIN_WINDOW_POLL_INTERVAL)
-            delay = min(delay, MAX_BACKOFF) * session.rng.uniform(0.5, 1.5)
-            retry_time = 0.0 if is_urgent else self._retry_reserve
-            if not self.has_time_for_attempt(delay + retry_time, is_congested=True):
-                return False
-            yield delay
-            now = session.clock()
-            if session.close_count != self._close_count:
-                return False
-            self._url = session.selector.choose_url(self._urls, now, should_rotate=True)
+        self._url = session.selector.choose_url(self._urls, now, should_rotate=self._is_bulk)
+        retry_time = 0.0 if is_urgent else self._retry_reserve
+        with session.get_upload_queue(self._is_bulk).enqueue_write(is_urgent) as get_index:
+            while not self._get_window().is_open(now, index := get_index(), now > start_time):
+                delay = max(WINDOW_POLL_INTERVAL * index, MIN_WINDOW_POLL_INTERVAL)
+                delay = min(delay, MAX_BACKOFF) * session.rng.uniform(0.5, 1.5)
+                if not self.has_time_for_attempt(delay + retry_time, is_congested=True):
+                    return False
+                yield delay
+                now = session.clock()
+                if session.close_count != self._close_count:
+                    return False
+                self._url = session.selector.choose_url(self._urls, now, should_rotate=True)
         return True
+
+    def _get_window(self) -> UploadWindow:
+        return self._session.get_upload_window(self._url, self._is_bulk)
 
     def _send_in_window(
         self, method: str, target: str, body: bytes | None
     ) -> Procedure[Reply | None]:
-        window, clock = self._session.get_upload_window(self._url), self._session.clock
+        window, clock = self._get_window(), self._session.clock
         body_bytes, start_time, reply = len(body or b""), clock(), None
         self._last_upload = window, body_bytes, start_time
         window.start_upload(body_bytes)
@@ -375,15 +386,16 @@ class RequestAttempts:
         if is_first_contact and self._failure_count >= FIRST_CONTACT_TRIES * len(self._urls):
             return False
         delay = 0.0
-        # Every URL leads a write to the same leader, so another one would refuse it too.
-        must_wait = self._is_write and self._retry_after > 0
+        # Every URL leads a write to the same leader, so another one would probably refuse it too.
+        is_congested = self._is_write and self._retry_after > 0
+        must_wait = is_congested and self.has_time_for_attempt(self._retry_after, is_congested)
         if must_wait or self._failure_count % min(len(self._urls), URLS_PER_ROUND) == 0:
             backoff = self._backoff * session.rng.uniform(0.5, 1.0)
             if must_wait and not self.has_time_for_attempt(self._retry_after + backoff, True):
                 backoff = 0.0  # For a last attempt.
             delay = self._retry_after + backoff
             self._backoff, self._retry_after = min(2 * self._backoff, MAX_BACKOFF), 0.0
-        if not self.has_time_for_attempt(delay, must_wait):
+        if not self.has_time_for_attempt(delay, is_congested):
             return False
         if delay:
             yield delay

@@ -22,6 +22,7 @@ import xxhash
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.publishers import count_descriptors
+from topicring.model import error_texts
 from topicring.model.api import MAX_BATCH_SIZE
 from topicring.model.errors import (
     OverloadedError,
@@ -393,7 +394,7 @@ def _find_refusal(
         return None
     if (delay := account.paid_until + charge.row_count / charge.write_rate - now) > 0:
         return OverloadedError(
-            f"publisher {charge.publisher} has exceeded its token's write rate of "
+            f"publisher {charge.publisher} {error_texts.WRITE_RATE} of "
             f"{charge.write_rate:,} descriptors a second; retry in "
             f"{math.ceil(delay)} s, or ask the issuer for a larger --write-rate"
         )

@@ -16,6 +16,8 @@ PLAIN_HTTP = "not accepted over plain HTTP"
 EARLIER_ATTEMPT = "an earlier attempt was recorded"
 INVALID_PUBLISHER = "publisher must "
 UNKNOWN_PARAMETER = "unknown query parameter "  # Its name follows, in single quotes.
+# No release sends a reason with it, since the error of a quota owner crosses a link without one.
+WRITE_RATE = "has exceeded its token's write rate"
 
 WRONG_ISSUER = "not issued by exchange "  # The exchange's id and a space follow.
 
@@ -28,6 +30,7 @@ _PATTERNS = {
     ErrorReason.PLAIN_HTTP: f"a token is {PLAIN_HTTP}",
     ErrorReason.INVALID_ITEM: r"row \d+: |descriptors\[\d+\]",
     ErrorReason.INVALID_PUBLISHER: INVALID_PUBLISHER,
+    ErrorReason.WRITE_RATE: f"publisher .+ {WRITE_RATE}",
 }
 
 

@@ -15,6 +15,7 @@ class ErrorReason(enum.StrEnum):
     PLAIN_HTTP = "plain_http"
     INVALID_ITEM = "invalid_item"
     INVALID_PUBLISHER = "invalid_publisher"
+    WRITE_RATE = "write_rate"
 
 
 class TopicringError(Exception):

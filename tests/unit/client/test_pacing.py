@@ -128,6 +128,12 @@ def test_write_waits_for_retry_after_although_other_urls_remain():
     assert 1 < shell.now < 2
 
 
+def test_write_without_time_for_retry_after_asks_another_url():
+    shell = ScriptedShell(OVERLOADED, REGISTERED, timeout=1)
+    shell.register_row()
+    assert [request.url for request in shell.requests] == URLS
+
+
 def test_read_asks_another_url_at_once():
     shell = ScriptedShell(OVERLOADED, HttpResponse(200, b"{}"))
     shell.read_resource()
@@ -187,14 +193,14 @@ def test_outage_of_one_range_does_not_close_the_window(status, is_open):
     for _ in range(100):
         window.start_upload(1000)
     window.finish_upload(1000, 0.0, 15.0, status)
-    assert window.is_open(15.0, is_urgent=False) == is_open
+    assert window.is_open(15.0, queue_index=0) == is_open
 
 
 def test_batch_that_waits_for_its_turn_does_not_start_after_another_has_failed():
     shell = ScriptedShell(create_error(UnauthenticatedError), urls=URLS[0])
     write = bulk.plan_registration(shell.session, [[1]] * 2, ["a", "b"], None, None, 1, None)
     first, second = itertools.islice(write.plan_batches(), 2)
-    shell.session.get_upload_window(URLS[0]).record_refusal(1 << 20, 1.0, 0.0, 0.0)
+    shell.session.get_upload_window(URLS[0], True).record_refusal(1 << 20, 1.0, 0.0, 0.0)
     assert isinstance(next(second), float)
     shell.run_procedure(first)
     shell.run_procedure(second)
@@ -203,7 +209,7 @@ def test_batch_that_waits_for_its_turn_does_not_start_after_another_has_failed()
 
 def test_write_that_waits_for_its_turn_ends_unsent_at_settle_writes():
     shell = ScriptedShell(REGISTERED, urls=URLS[0])
-    shell.session.get_upload_window(URLS[0]).record_refusal(1 << 20, 1.0, 0.0, 0.0)
+    shell.session.get_upload_window(URLS[0], False).record_refusal(1 << 20, 1.0, 0.0, 0.0)
     write = procedures.register_descriptor(shell.session, [1], "s", None, None)
     assert isinstance(next(write), float)
     shell.run_procedure(settlement.settle_writes(shell.session, None))
@@ -215,8 +221,7 @@ def test_write_that_waits_for_its_turn_ends_unsent_at_settle_writes():
 def test_window_ends_with_the_congestion():
     window = pacing.UploadWindow()
     window.record_refusal(1 << 20, 1.0, 0.0, 0.1)
-    assert not window.is_open(0.2, is_urgent=False)
-    assert window.is_open(0.2, is_urgent=True)
+    assert not window.is_open(0.2, queue_index=0)
     window.start_upload(100 << 20)
     now = 0.2 + pacing.WINDOW_LIFETIME
-    assert window.is_open(now, is_urgent=False)
+    assert window.is_open(now, queue_index=0)
