@@ -1,6 +1,8 @@
 """Damage to a quarantined copy hides no lost writes, and blocks no other copy."""
 
 import asyncio
+import gc
+import weakref
 
 import pytest
 
@@ -10,6 +12,7 @@ from tests.support.simulation.recovery_harness import RecoveryHarness, sort_lead
 from topicring.model.errors import UnavailableError
 from topicring.recovery import quarantine
 from topicring.recovery.lost_copies import CHECK_PERIOD
+from topicring.storage.file_store import DiskFileStore
 
 
 @pytest.fixture
@@ -136,3 +139,36 @@ def test_departure_is_refused_if_it_quarantines_a_copy_with_lost_writes(harness)
         with pytest.raises(UnavailableError, match=r"quarantine-1 .* --restore"):
             await departure
         await harness.wait_until(lambda: holder.is_ready)
+
+
+def test_deleted_corrupt_copy_leaves_no_file_open(harness, monkeypatch):
+    """An open file keeps its disk space, and an idle peer may never start a collection."""
+    handles = []
+    open_file, collect = DiskFileStore.open_file, gc.collect
+
+    def record_handle(store, directory, ref):
+        file = open_file(store, directory, ref)
+        if getattr(store, "process", None):  # The store of a `DiskImage` has none.
+            handles.append(weakref.ref(file.handle))
+        return file
+
+    async def collect_garbage():
+        collect()
+
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        holder, *_ = sort_leader_last(nodes)
+        await list_segment_paths(holder)
+        holder.kill()
+        damage_copy(holder, "segment bit")
+        report_lack_of_space(monkeypatch)
+        monkeypatch.setattr(gc, "collect", lambda *_: 0)  # The scheduler collects periodically.
+        with monkeypatch.context() as patch:
+            patch.setattr(DiskFileStore, "open_file", record_handle)
+            holder.start()
+            await harness.wait_until(lambda: list_quarantined(holder), 0.002)
+        holder.peer.membership.release_memory = collect_garbage
+        await harness.wait_until(lambda: not list_quarantined(holder))
+        await asyncio.sleep(1)
+        assert handles and not any(handle() for handle in handles)

@@ -14,6 +14,7 @@ from tests.support.simulation.recovery_steps import (
 )
 from topicring.fencing.quarantine_store import CopyOrigin
 from topicring.model.errors import UnavailableError
+from topicring.recovery.lost_copies import CHECK_PERIOD
 from topicring.replica.state import history
 
 
@@ -197,3 +198,34 @@ def test_operator_chooses_between_logs_that_end_at_the_same_position(harness, is
         await recover_after_refusal(later, [earlier if is_earlier_kept else later])
         await harness.wait_until(lambda: later.is_ready and earlier.is_ready)
         assert get_keys(later) == (earlier_keys if is_earlier_kept else later_keys)
+
+
+@pytest.mark.parametrize("has_later_write", [False, True])
+def test_diverged_copy_raises_an_alert_only_for_a_write(harness, has_later_write):
+    @harness.run_test
+    async def run_steps():
+        resumed, paused, _ = await roll_back_majority(harness)
+        if has_later_write:
+            await register_later_rows(harness, resumed[0], write_count=1)
+        survivor = await stop_both_histories(harness, resumed, paused)
+        if has_later_write:
+            await recover_after_refusal(survivor, paused)
+        else:
+            await harness.recover_ranges(survivor)
+        await harness.wait_until(lambda: all(node.is_ready for node in (survivor, *paused)))
+        await asyncio.sleep(4 * CHECK_PERIOD)
+        assert list_origins([survivor]) == [[CopyOrigin.DIVERGED]]
+        assert ("lost_writes" in survivor.peer.get_status().faults) == has_later_write
+
+
+def test_absent_diverged_copy_with_a_write_raises_an_alert(harness):
+    @harness.run_test
+    async def run_steps():
+        resumed, paused, _ = await roll_back_majority(harness)
+        await register_later_rows(harness, resumed[0], write_count=1)
+        survivor = await stop_both_histories(harness, resumed, paused)
+        harness.destroy_nodes([survivor])
+        await harness.recover_ranges(paused[0])
+        harness.restore_nodes([survivor])
+        await asyncio.sleep(6 * CHECK_PERIOD)
+        assert "lost_writes" in survivor.peer.get_status().faults

@@ -40,6 +40,7 @@ class Restoration(msgspec.Struct, frozen=True, array_like=True):
     lineage: Lineage | None = None
     # With it, the fields above name no log, so release 0.6 also keeps the other copies of that log.
     row_loss: RowLoss | None = None
+    last_write_time: float | None = None  # As in `StateSummary`. Release 0.6 does not pass it on.
 
     def get_whole_log(self) -> "Restoration":
         """Return what the copy would be without its `row_loss`."""
@@ -117,7 +118,7 @@ class Fence(msgspec.Struct, frozen=True, array_like=True):
             key=lambda fence: (
                 fence.known_generations is not None,
                 fence.survey_time is not None,
-                any(source.row_loss for source in fence.restorations),
+                any(source.row_loss or source.last_write_time for source in fence.restorations),
             ),
         )
         disputes = tuple(sorted({*self.disputes, *other.disputes}))

@@ -511,7 +511,9 @@ def _build_restoration(choice: Choice, replaced_ids: Container[GroupId] = ()) ->
     if copy.holder.group_id in replaced_ids and not copy.holder.is_quarantined:
         # Its log grows until the fence arrives, and the takeover gets all of it.
         return Restoration(choice.interval, CopyVersion(copy.version.generation + 1, 0))
-    source = copy.describe_source(choice.interval)
+    source = replace(
+        copy.describe_source(choice.interval), last_write_time=copy.holder.state.last_write_time
+    )
     # With a lineage, a rejected rival could pass for a prefix of this log, and be deleted. One of
     # another group with a higher version cannot, so the kept side's old copies become redundant.
     hides_rival = any(

@@ -219,15 +219,23 @@ def _get_command_position(holder: SurveyedCopy) -> Position:
 
 def _has_all_writes(own: SurveyedCopy, other: SurveyedCopy) -> bool:
     """Whether `own` has every committed write of `other`, a log of the same group."""
-    own_position, other_position = _get_command_position(own), _get_command_position(other)
-    # A command of a later term may follow the loss of any entry of `other`.
-    if own_position[0] > other.member.last_position[0] or _has_lost_writes(other, own):
+    if _has_lost_writes(other, own):
         return False
     if _has_lost_writes(own, other) and own.member.last_position == other.member.last_position:
         return False  # Each has entries where the other has different ones.
+    return has_all_commands(_get_command_position(own), own.state.last_write_time, other)
+
+
+def has_all_commands(
+    command_position: Position, last_write_time: float | None, other: SurveyedCopy
+) -> bool:
+    """Whether the log of the same group with this last command has every command of `other`."""
+    # A command of a later term may follow the loss of any entry of `other`.
+    if command_position[0] > other.member.last_position[0]:
+        return False
     # A resumed leader reuses the positions of its own term, so the issue times must agree too.
-    return other_position <= own_position and (
-        (other.state.last_write_time or 0) <= (own.state.last_write_time or 0)
+    return _get_command_position(other) <= command_position and (
+        (other.state.last_write_time or 0) <= (last_write_time or 0)
     )
 
 

@@ -16,6 +16,7 @@ from topicring.recovery.planner import Plan, plan_recovery
 from topicring.recovery.ranking import (
     Choice,
     Copy,
+    has_all_commands,
     list_copies,
     list_fence_intervals,
     split_interval,
@@ -48,7 +49,10 @@ def _has_lost_writes(copy: Copy, owner: Copy, part: Interval, fences: Sequence[F
         sources = trace_sources(own.version.generation, owner, part, fences)
         if copy.holder.member.is_diverged:  # A later position of its group does not include it.
             logs = {(source.version.generation, source.position) for source in sources}
-            return (own.version.generation, own.position) not in logs
+            return (own.version.generation, own.position) not in logs and not (
+                _has_diverged_commands(sources[-1], copy.holder)
+                and all(source.includes(own) for source in sources)
+            )
         return not all(_includes(s, own) or _has_last_write(s, copy) for s in sources)
 
     equal_logs = list(_list_unchanged_sources(copy, part, fences)) or [copy.describe_source(part)]
@@ -97,6 +101,19 @@ def _has_last_write(source: Restoration, copy: Copy) -> bool:
     if term != member.last_position[0]:
         common_index = min(member.lineage.acknowledged_index, source.lineage.acknowledged_index)
     return 0 < state.last_write_index <= common_index
+
+
+def _has_diverged_commands(source: Restoration, holder: SurveyedCopy) -> bool:
+    """Apply the test by which a recovery needs no `--keep`. Only a fence has the issue time."""
+    return (
+        source.lineage is not None
+        and source.group_id == holder.group_id
+        and source.last_write_time is not None
+        and holder.state.last_write_time is not None  # None until its log has been replayed.
+        and has_all_commands(
+            source.lineage.command_position or source.position, source.last_write_time, holder
+        )
+    )
 
 
 def _includes(source: Restoration, own: Restoration) -> bool:

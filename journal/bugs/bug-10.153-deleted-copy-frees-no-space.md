@@ -1,0 +1,11 @@
+# 10.153: deleting a corrupt copy freed no disk space
+
+**Found by** an independent tester's script, on real processes.
+
+**How it showed.** One of 3 peers, with room for one copy, deleted its corrupt one, and still reported `no_fitting_range`. The range refused writes.
+
+**Cause.** The replica whose start had failed was unreachable, but in reference cycles, and kept the files open. An idle peer started no full collection.
+
+**Fix.** The cleaner collects garbage and frees the released files after each deletion.
+
+**Test.** `test_deleted_corrupt_copy_leaves_no_file_open`. It disables the simulator's periodic collections, with which its first version passed without the fix.
