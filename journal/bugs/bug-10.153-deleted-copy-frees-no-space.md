@@ -8,4 +8,4 @@
 
 **Fix.** The cleaner collects garbage and frees the released files after each deletion.
 
-**Test.** `test_deleted_corrupt_copy_leaves_no_file_open`. It disables the simulator's periodic collections, with which its first version passed without the fix.
+**Test.** `test_deleted_corrupt_copy_leaves_no_file_open`. It creates the cycle itself: without that, it passed in the simulator before the fix.

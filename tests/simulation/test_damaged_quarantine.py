@@ -150,6 +150,8 @@ def test_deleted_corrupt_copy_leaves_no_file_open(harness, monkeypatch):
         file = open_file(store, directory, ref)
         if getattr(store, "process", None):  # The store of a `DiskImage` has none.
             handles.append(weakref.ref(file.handle))
+            cycle = [file]  # A failed start of a real process leaves one. A simulated one does not.
+            cycle.append(cycle)
         return file
 
     async def collect_garbage():
