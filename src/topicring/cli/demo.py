@@ -24,6 +24,8 @@ from topicring.trust.authority import Authority
 
 _PEER_COUNT = 15
 _RESULT_COUNT = 20
+# If the killed leader had not announced its last commit, a query waits for the next leader.
+_QUERY_TIMEOUT = 15.0
 _MODEL_TIMEOUT = 120.0
 
 
@@ -108,7 +110,11 @@ def _run_verified_query(
             client.query(text="The first text loads the peer's model.", timeout=_MODEL_TIMEOUT)
         start_time = time.perf_counter()
         answer = client.query(
-            scenario.vector, _RESULT_COUNT, text=scenario.text, allow_partial=False
+            scenario.vector,
+            _RESULT_COUNT,
+            text=scenario.text,
+            allow_partial=False,
+            timeout=_QUERY_TIMEOUT,
         )
         latency = time.perf_counter() - start_time
     click.echo(
