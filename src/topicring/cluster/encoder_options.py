@@ -15,6 +15,7 @@ from topicring.model.encoder import (
 )
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import MAX_SAMPLE_ROWS, MIN_SAMPLE_ROWS, Manifest
+from topicring.runtime.files import is_regular_file
 from topicring.trust.authority import AUTHORITY_FILE, Authority
 
 _EXCLUDED_NAMES = ("topic_space", "axis_labels")
@@ -78,8 +79,10 @@ def _read_exchange_encoder(model: str | os.PathLike[str]) -> EncoderSpec | None:
 
     A projection cannot be fitted again to the same bits, and it names the topic space.
     """
-    # Unlike `Path.is_file`, it never raises: loading the model reports an unusable path.
-    if not os.path.isfile(Path(model, AUTHORITY_FILE)):  # noqa: PTH113
+    try:
+        if not is_regular_file(Path(model, AUTHORITY_FILE)):
+            return None
+    except OSError:  # Loading the model reports an unusable path.
         return None
     if not (spec := Authority.load(Path(model)).manifest.encoder):
         raise InvalidRequestError(f"encoder is the exchange {model}, which has no encoder")
