@@ -365,9 +365,13 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.7 [A member without a group clock counted a restored voter in its polls](bug-10.7-poll-without-group-clock.md)
 - 10.8 [A snapshot from before its id had heard a leader went unnoticed](bug-10.8-snapshot-before-first-leader.md)
 - 10.9 [The holder of a forgotten write gave up its copy, and the range went on without it](bug-10.9-holder-of-forgotten-write-gives-way.md)
-- 10.10 [Two memory snapshots inside the fault model stay undetected](bug-10.10-snapshots-that-stay-undetected.md)
+- 10.10 [Two memory snapshots inside the fault model stayed undetected](bug-10.10-snapshots-that-stay-undetected.md)
 - 10.11 [One voter's stopped clock hid another's memory snapshot](bug-10.11-stopped-clock-hides-restored-voter.md)
 - 10.12 [A recovery election without an acknowledged write blocked its range and `recover`](bug-10.12-recovery-election-blocks-recover.md)
+- 10.13 [A clock that had lost 12 s hid a memory snapshot of 25 s](bug-10.13-short-clock-stop-hides-restored-voter.md)
+- 10.14 [A leader's slow clock hid a memory snapshot](bug-10.14-slow-leader-hides-restored-voter.md)
+- 10.15 [A delayed message hid a memory snapshot](bug-10.15-delayed-message-hides-restored-voter.md)
+- 10.16 [One fast clock expired the ids of a bare majority](bug-10.16-fast-clock-expires-correct-voters.md)
 - 10.20 [The encoder's libraries reported to their vendors](bug-10.20-library-telemetry.md)
 - 10.21 [Huggingface-hub 1.0 to 1.13 was allowed, and downloaded no model](bug-10.21-hub-version-downloads-nothing.md)
 - 10.22 [A dataset without a description was withdrawn once another linked to it](bug-10.22-linked-dataset-withdrawn.md)
@@ -466,6 +470,7 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.169 [A stop grant did not follow its holder to another group](bug-10.169-stop-grant-stays-behind.md)
 - 10.180 [The simulator queried a gateway whose seeds had all moved](bug-10.180-simulated-gateway-keeps-moved-seeds.md)
 - 10.181 [After a handover for a slow uplink, another voter of the same host won](bug-10.181-leadership-returns-to-slow-host.md)
+- 10.182 [`recover` did nothing while a range's voters ran a fork of a merged group](bug-10.182-fork-hides-leaderless-range.md)
 - 10.200 [A false `lost_writes` alert after a power cut](bug-10.200-false-lost-writes-after-power-cut.md)
 - 10.201 [`recover` founded a group from a damaged copy](bug-10.201-recovery-keeps-damaged-copy.md)
 - 10.202 [A spent founding ticket returned after a power loss](bug-10.202-spent-ticket-returns.md)
@@ -480,6 +485,8 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.211 [Grouped integers were published as fractions](bug-10.211-grouped-integers-as-fractions.md)
 - 10.212 [A false `lost_writes` alert after a recovery by 0.4.0 or earlier](bug-10.212-false-lost-writes-after-old-recovery.md)
 - 10.213 [The founding ticket stays valid after a ring is founded elsewhere](bug-10.213-ticket-outlives-founding-elsewhere.md)
+- 10.214 [`harvest` withdrew a dataset behind three more forms of link or total](bug-10.214-more-links-to-unread-datasets.md)
+- 10.215 [`demo` sometimes ended with a partial answer](bug-10.215-demo-fails-after-kill.md)
 - 10.220 [After slow calls, one silent member makes answers partial](bug-10.220-slow-calls-disable-hedging.md)
 - 10.221 [One batch of texts blocks other clients' text queries](bug-10.221-text-batch-starves-clients.md)
 - 10.222 [An overloaded range is reported as unreachable](bug-10.222-overload-reported-as-outage.md)

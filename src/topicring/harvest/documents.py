@@ -17,6 +17,7 @@ from topicring.harvest.datasets import Page, RecordBuilder
 from topicring.harvest.json_catalogs import (
     CATALOG_KEYS,
     find_page_link,
+    find_total,
     list_values,
     read_data_json,
     read_packages,
@@ -115,9 +116,13 @@ def _parse_json(document: Any, url: str | None, builder: RecordBuilder) -> Page:
         _prepare_json_ld(document)
     except RecursionError as error:
         raise InvalidFileError(f"it is not valid JSON-LD: {error}") from None
-    defect = find_page_link([_select_undefined_fields(document)])
+    undefined_fields = [_select_undefined_fields(document)]
+    defect = find_page_link(undefined_fields)
     page = _parse_rdf(document, "jsonld", url, builder)
-    return page._replace(defect=page.defect or (None if page.next_url else defect))
+    return page._replace(
+        total=find_total(undefined_fields) if page.total is None else page.total,
+        defect=page.defect or (None if page.next_url else defect),
+    )
 
 
 def _select_undefined_fields(document: Any) -> dict[str, Any]:

@@ -107,13 +107,18 @@ def read_data_json(document: dict[str, Any], builder: RecordBuilder) -> Page:
             else:
                 defect = describe_sub_catalog(reprlib.repr(child))
     defect = find_page_link(catalogs) or defect
-    totals = [
+    records = (record for catalog in catalogs for record in _read_catalog(catalog, builder))
+    return Page(records, find_total(catalogs), None, _list_mentions(document), defect)
+
+
+def find_total(catalogs: list[dict[str, Any]]) -> int | None:
+    """Return the largest number of records that a field outside the entries claims."""
+    totals = (
         int(value)
         for key, value in _list_catalog_fields(catalogs)
         if _TOTAL_PATTERN.fullmatch(key) and re.fullmatch("[0-9]{1,18}", str(value))
-    ]
-    records = (record for catalog in catalogs for record in _read_catalog(catalog, builder))
-    return Page(records, max(totals, default=None), None, _list_mentions(document), defect)
+    )
+    return max(totals, default=None)
 
 
 def find_page_link(catalogs: list[dict[str, Any]]) -> str | None:
@@ -157,7 +162,8 @@ def list_values(value: object) -> list[Any]:
 
 def _list_catalog_parts(catalog: dict[str, Any]) -> Iterator[object]:
     """Yield each part of `catalog` that is not known to be something other than a catalog."""
-    if not (parts := list_values(catalog.get("hasPart"))):
+    keys = (key for key in catalog if re.search("(^|[:/#])hasPart$", key))
+    if not (parts := [part for key in keys for part in list_values(catalog[key])]):
         return
     entries = (item for key in CATALOG_KEYS for item in _list_objects(catalog, key))
     names = {name for item in entries for name in _read_identifiers(item, *_IDENTIFIER_KEYS)}

@@ -92,7 +92,7 @@ class _Graph:
         if len(next_urls) > 1:
             raise InvalidFileError(f"it links to several next pages: {next_urls[:2]}")
         errors, defect = self._assign_errors(datasets)
-        totals = self._read_values(self._nodes, "hydra:totalItems")
+        totals = self._read_values(self._nodes, "hydra:totalItems", "schema:totalItems")
         for text in totals:
             if not re.fullmatch("[0-9]{1,18}", text):
                 defect, totals = f"the catalog's total {text!r:.80} is no integer", []
@@ -246,7 +246,9 @@ class _Graph:
         )
         if not parts:
             return None
-        read_nodes = parents | {node for node in catalogs if self._find_objects([node], *_PARTS)}
+        # A service may be the only way to a catalog's datasets, so it is no listing of them.
+        listings = *_MEMBERSHIP, "dcat:record", "dcat:catalog", *_PARTS
+        read_nodes = {node for node in catalogs if self._find_objects([node], *listings)}
         read_nodes |= datasets.keys() - typed_catalogs
         read_nodes.update(self._find_all_objects(datasets, *_INCLUSION), _EMPTY_LITERALS)
         read_names = set(_format_terms(list(read_nodes)))
