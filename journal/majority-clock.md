@@ -45,6 +45,6 @@ A founder that stores the group late starts behind: it catches up, or changes it
 
 ## What remains
 
-- The gap allows for the drift during the snapshot's 15 s, and about as long again. A restored voter that meets no witness for longer may gain 2% of that time.
-- Founders that store the group seconds apart hide as much of a snapshot from before their first leader.
+- [Drift during a long partition, and founders that start seconds apart](bugs/bug-10.17-drift-hides-restored-voter.md).
+- [A snapshot of a group's only voter](bugs/bug-10.18-snapshot-of-only-voter.md).
 - A member of this release does not follow a leader of 0.6.0 forward. It changes its id once it has drifted by the gap.

@@ -3,7 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.raft.group import Group
+from topicring.model.ring import MAX_CLOCK_DRIFT
 from topicring.model.versions import PROTOCOL_VERSION_7
 from topicring.protocol.raft_messages import Ack, Status, VoteRequest
 from topicring.raft.core.group_clock import MAX_TIME_GAP, MIN_SNAPSHOT_AGE, compute_founder_offset
@@ -287,3 +289,32 @@ def test_leader_counts_no_reply_from_a_clock_that_is_far_behind(reply_type):
     assert all(follower.appended_index < index for follower in followers)
     group.deliver_messages(selected)
     assert any(follower.appended_index == index for follower in followers)
+
+
+@mark_open_bug("bug 10.17: correct clocks drift together while no witness is reachable")
+def test_drift_during_a_long_partition_does_not_hide_a_restored_voter():
+    group = start_group(5)
+    forget_write(group, group[3].take_memory_snapshot(), MIN_SNAPSHOT_AGE + 1)
+    set_clock_rate(group[3], 1 + MAX_CLOCK_DRIFT)
+    group.run_for(300)
+    group.checker.is_enabled = False
+    group.heal_partitions()
+    assert not group.run_for(30, lambda: group.leader), "open bug"
+
+
+@mark_open_bug("bug 10.18: a group's only voter is a quorum by itself")
+def test_snapshot_of_the_only_voter_confirms_no_read_after_others_have_joined():
+    group = start_group(1, 2)
+    resume_member = group[1].take_memory_snapshot()
+    members = group[1].log.configuration.members
+    for last_id in (2, 3):
+        group[1].change_members(replace(item, is_voter=item.id <= last_id) for item in members)
+        group.run_for(5)
+    group.run_for(MIN_SNAPSHOT_AGE + 1)
+    group.commit_write()
+    group.checker.is_enabled = False
+    group.isolate_members(1)
+    resume_member()
+    request = group[1].request_read()
+    group.run_for(10)
+    assert group[1].local.lease.confirmed_request < request, "open bug"
