@@ -43,6 +43,13 @@ A founder that stores the group late starts behind: it catches up, or changes it
 
 **Wrong tests.** The first scripted tests of 10.14 and 10.15 passed without the fix: an append that was in flight revealed the rollback by its index.
 
+Seed 252 of `QuorumSnapshotFuzzer` lost an entry because its operator confirmed the restored voter's disk, which is a false statement. It no longer does.
+
+## Cost
+
+In the consensus harness on a shared machine, in 4 alternating runs, a routine write took 219 µs of CPU (191 to 263), against 250 µs (210 to 261) before: noise.
+An ack has 9 more bytes. An append and a status have 1 more, or 9 while the follower's clock is behind.
+
 ## What remains
 
 - [Drift during a long partition, and founders that start seconds apart](bugs/bug-10.17-drift-hides-restored-voter.md).

@@ -573,6 +573,13 @@ class QuorumSnapshotFuzzer(Fuzzer):
         options = {"max_drift": MAX_CLOCK_DRIFT, "is_multi_host": True}
         return Group(self._min_voter_count, seed // 3 % 3, seed, **options)
 
+    def _confirm_intact_disks(self):
+        """A restored voter's disk is intact only once it has caught up again."""
+        restored = self._restored_server
+        for server in self._list_intact_servers():
+            if server is not restored or server.log.last_index >= self.group.checker.commit_index:
+                server.confirm_disk()
+
     def _do_repair(self):
         """The base class always takes this action, so every seed has snapshots."""
         super()._do_repair()
