@@ -451,8 +451,8 @@ def _check_rivals(undecided_choices: list[Choice]) -> None:
     if lines:
         raise UnavailableError(
             "nothing was done: a dispute, rival recoveries or forks have left these copies, "
-            "and each may have writes that the others lack. Choose one for each range with "
-            "`topicring recover --keep PEER`, or with --keep PEER:START for only the range "
+            "and each may have writes that the others lack. Choose a listed peer for each range "
+            "with `topicring recover --keep PEER`, or with --keep PEER:START for only the range "
             "[START, ...); the writes that only the others have are lost. A side that restarted "
             "a range empty is kept only by the second form." + "".join(lines)
         )
