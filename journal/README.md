@@ -68,6 +68,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [No read returns a write from 2 disks](reads-from-three-disks.md)
 - [Three clocks, or none](three-clocks.md)
 - [Matching logs without a clock](log-digests.md)
+- [Whose time the group clock follows](majority-clock.md)
 
 ## Storage
 

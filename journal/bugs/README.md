@@ -372,6 +372,8 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.14 [A leader's slow clock hid a memory snapshot](bug-10.14-slow-leader-hides-restored-voter.md)
 - 10.15 [A delayed message hid a memory snapshot](bug-10.15-delayed-message-hides-restored-voter.md)
 - 10.16 [One fast clock expired the ids of a bare majority](bug-10.16-fast-clock-expires-correct-voters.md)
+- 10.17 [Drift during a long partition hides a memory snapshot](bug-10.17-drift-hides-restored-voter.md)
+- 10.18 [A memory snapshot of a group's only voter is not detected](bug-10.18-snapshot-of-only-voter.md)
 - 10.20 [The encoder's libraries reported to their vendors](bug-10.20-library-telemetry.md)
 - 10.21 [Huggingface-hub 1.0 to 1.13 was allowed, and downloaded no model](bug-10.21-hub-version-downloads-nothing.md)
 - 10.22 [A dataset without a description was withdrawn once another linked to it](bug-10.22-linked-dataset-withdrawn.md)
@@ -428,6 +430,9 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.82 [Clients' rows on a slow link cost a range its leader](bug-10.82-rows-delay-raft-frames.md)
 - 10.83 [A default `sync` from a slow site never saved a row](bug-10.83-batch-outlasts-its-attempt.md)
 - 10.84 [The clients' refused writes filled the peers' downlinks](bug-10.84-clients-fill-downlinks.md)
+- 10.85 [A lone `import` at its token's write rate failed after 40 s](bug-10.85-window-starves-batches.md)
+- 10.86 [A bulk load delayed the same client's single writes by up to 28 s](bug-10.86-batches-delay-single-writes.md)
+- 10.87 [A write with a short timeout asked no other URL after a 429](bug-10.87-short-write-skips-other-urls.md)
 - 10.100 [Valid requests took a peer far past its memory limit](bug-10.100-requests-exceed-memory.md)
 - 10.101 [A brief shortage of memory made a voter delete its copy](bug-10.101-brief-shortage-deletes-copy.md)
 - 10.102 [A slow joiner exhausted each leader's memory in turn](bug-10.102-slow-joiner-exhausts-leader.md)
@@ -458,6 +463,11 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.147 [`recover --restore` under load could stop the serving group and then refuse](bug-10.147-restore-under-load-stopped-its-range.md)
 - 10.148 [Two false `lost_writes` alerts advised reverting a range](bug-10.148-false-lost-writes-without-a-write.md)
 - 10.149 [After a recovery from a damaged copy, intact copies raised no alert, and were deleted](bug-10.149-no-alert-after-a-damaged-recovery.md)
+- 10.150 [A damaged copy with the only instance of acknowledged writes was deleted](bug-10.150-damaged-copy-with-lost-writes-is-deleted.md)
+- 10.151 [A bad sector in one quarantined copy disabled `lost_writes` and the cleaner](bug-10.151-read-error-disables-quarantine-checks.md)
+- 10.152 [A departure that started before the quarantine passed the check of 10.141](bug-10.152-departure-before-the-quarantine.md)
+- 10.153 [Deleting a corrupt copy freed no disk space](bug-10.153-deleted-copy-frees-no-space.md)
+- 10.154 [A diverged copy without a later write advised a harmful `--restore`](bug-10.154-false-alert-for-a-diverged-copy.md)
 - 10.160 [A gateway stayed down beside a healthy ring, and said that it was ready](bug-10.160-gateway-keeps-cut-off-partners.md)
 - 10.161 [A gateway reported a ring without any leader as healthy](bug-10.161-gateway-reports-dead-ring-as-healthy.md)
 - 10.162 [A cut-off host with workers raised no alert](bug-10.162-isolated-host-raises-no-alert.md)
