@@ -69,13 +69,16 @@ class ResourceLimits:
         if not (group_ids := self._exchange.losing_group_ids):
             return 0
         image = node.drive.image
+        # A later copy reuses the name of a deleted one.
+        previous = self._kept_bytes.get(node, {})
+        sizes = self._kept_bytes[node] = {}
         for name in image.quarantined:
-            if (node, name) not in self._kept_bytes:
-                self._kept_bytes[node, name] = 0
+            sizes[name] = previous.get(name, 0)
+            if name not in previous:
                 with contextlib.suppress(CorruptDataError):
                     if image.load_quarantined(name).identity.group_id in group_ids:
-                        self._kept_bytes[node, name] = image.count_bytes(f"/{name}/")
-        return sum(self._kept_bytes[node, name] for name in image.quarantined)
+                        sizes[name] = image.count_bytes(f"/{name}/")
+        return sum(sizes.values())
 
     def _apply_limits(self, node):
         scenario = self._exchange.scenario
