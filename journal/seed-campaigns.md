@@ -204,3 +204,25 @@ Of 2,734 seeds from 1000001, on 93a9de11, 5 failed. The campaign was stopped bef
 | 1000520 | [Two ranges shifted the same rows back and forth](bugs/bug-9.54-rows-shift-back-and-forth.md) |
 | 1001042 | [A regrouping merge undid each split](bugs/bug-9.55-regrouping-merge-repeats.md) |
 | 1002462 | Ranges or members kept changing for 600 s, as in the two seeds above. It was not diagnosed. |
+
+## After flow control, the memory budget and log digests
+
+Each campaign ran with default options for a fixed time, and the runs then in progress were dropped. No checker reported a loss or a wrong answer, and none of
+the failures was traced to those changes.
+
+| Commit | Seeds | Passed | Failures |
+|---|---|---|---|
+| 3c6c762e | From 1100000 | 355 of 357 | 1100145, 1100265 |
+| 4518b5f7 | From 1101000 | 151 of 152 | 1101085 |
+| e08d7170 | From 1101160 | 81 of 81 | |
+| 3e886e06 | From 1101260 | 313 of 314 | 1101512 |
+
+Seeds 526 (`--peers 4`) and 1147 (`--peers 5`) come from other runs, with `--rows 30 --rate 2 --fault-gap 1`.
+
+| Seed | Cause |
+|---|---|
+| 1100145, 526 | A fault of the simulator: [it queried a gateway whose seeds had all moved](bugs/bug-10.180-simulated-gateway-keeps-moved-seeds.md). Fixed. |
+| 1147 | [The leadership fell to another voter of the slow host](bugs/bug-10.181-leadership-returns-to-slow-host.md). Fixed. |
+| 1100265 | [A fork hid a leaderless range from `recover`](bugs/bug-10.182-fork-hides-leaderless-range.md). Fixed. |
+| 1101085 | The open [bug 9.53](bugs/bug-9.53-black-hole-with-two-workers.md), here with four workers and a batch of 1,000 rows. The handover took 3.2 s, the successor's first commit almost 4 s, and the batch had not committed at the deadline. |
+| 1101512 | A fault of the simulator: [a disk limit left out a quarantined copy](bugs/bug-10.183-simulated-disk-limit-omits-kept-copy.md). Fixed. |
