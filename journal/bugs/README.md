@@ -481,6 +481,7 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.180 [The simulator queried a gateway whose seeds had all moved](bug-10.180-simulated-gateway-keeps-moved-seeds.md)
 - 10.181 [After a handover for a slow uplink, another voter of the same host won](bug-10.181-leadership-returns-to-slow-host.md)
 - 10.182 [`recover` did nothing while a range's voters ran a fork of a merged group](bug-10.182-fork-hides-leaderless-range.md)
+- 10.183 [A simulated disk limit left out a copy that had to stay](bug-10.183-simulated-disk-limit-omits-kept-copy.md)
 - 10.200 [A false `lost_writes` alert after a power cut](bug-10.200-false-lost-writes-after-power-cut.md)
 - 10.201 [`recover` founded a group from a damaged copy](bug-10.201-recovery-keeps-damaged-copy.md)
 - 10.202 [A spent founding ticket returned after a power loss](bug-10.202-spent-ticket-returns.md)
