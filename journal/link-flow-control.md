@@ -45,7 +45,7 @@ The entry peer reuses the leader's queue class, with "left the link's queue" for
 |---|--:|--:|--:|--:|
 | Single, 1 KB (2 runs) | 436; 440 | 88%; 86% | 0; 0.06%, before a waiting call kept time for a retry | 0 |
 | Batches of 50 | 446 | 100% | 0 | 0 |
-| Single, and batches of 50, with the client's queue (the other rows predate it) | 372; 441 | 105%; 102% | 0 | 0 |
+| Single, and batches of 50, with the client's queue | 372; 441 | 105%; 102% | 0 | 0 |
 | Batches of 50 over plain HTTP, where a refusal needs a cancellation | 432 | 101% | 0 | 0 |
 | Default bulk calls | 470 | 95% | 0 | 0 |
 | Rows of 6 KB | 104 | 103% | 0 | 0 |
@@ -64,7 +64,7 @@ On unlimited links, in 3 alternating runs, which include this release's other ch
 ## Open
 
 - Under such a load, followers still log that they are impaired, since uploads share their downlinks.
-- Under congestion, a write that has waited for 37 s of its default 60 s is refused unsent. A client of 0.6.0 kept trying until 58 s.
+- Under congestion, a write that has waited for 37 s of its default 60 s is refused unsent. See [10.88](bugs/bug-10.88-wait-ends-before-timeout.md).
 - A client does not know the ranges. So one congested range also slows its writes to the others.
 - Large frames of one link keep their order, so a page of many megabytes delays the next reply of over 16 KiB.
 - A peer of 0.6.0 gets whole frames, so one large reply to it still delays Raft's frames.
