@@ -45,13 +45,14 @@ The entry peer reuses the leader's queue class, with "left the link's queue" for
 |---|--:|--:|--:|--:|
 | Single, 1 KB (2 runs) | 436; 440 | 88%; 86% | 0; 0.06%, before a waiting call kept time for a retry | 0 |
 | Batches of 50 | 446 | 100% | 0 | 0 |
-| Single, and batches of 50, with the client's queue | 372; 441 | 105%; 102% | 0 | 0 |
-| Batches of 50 over plain HTTP, where a refusal needs a cancellation | 432 | 101% | 0 | 0 |
+| The same over plain HTTP, where a refusal needs a cancellation | 432 | 101% | 0 | 0 |
 | Default bulk calls | 470 | 95% | 0 | 0 |
 | Rows of 6 KB | 104 | 103% | 0 | 0 |
 | Rows of 6 KB, 2 followers of 0.6.0 | 96 | 84% | 0 | 0 |
 | Default bulk calls, the leader and 2 followers of 0.6.0 | 333 | 115% | 0 | 0 |
 | Batches of 50, peers and clients of 0.6.0 | 364 | under 1% | 95% | 6 |
+
+Those runs predate the client's queue. With it, one more run each committed 105% for single writes (capacity 372), 102% for batches of 50, 97% for those over plain HTTP, 95% for default bulk calls and 101% for rows of 6 KB. None had an unknown row or a new term.
 
 On unlimited links, in 3 alternating runs, which include this release's other changes:
 
