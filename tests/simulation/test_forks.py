@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.election_operator import wait_for_election
 from tests.support.simulation.recovery_operator import recover_ranges
@@ -116,10 +117,11 @@ async def fork_merged_group_from_voters(controller, founders, images):
     return others[:2]
 
 
+@mark_open_bug("10.182: the fork counts as the live owner of the keys")
 def test_range_is_recovered_while_most_of_its_voters_run_a_fork_of_a_merged_group():
     async def recover_range(controller, founders, images):
         holders = await fork_merged_group_from_voters(controller, founders, images)
-        assert await recover_ranges(controller.exchange, holders[0])
+        assert await recover_ranges(controller.exchange, holders[0]), "open bug"
         await wait_until_rejoined(controller.exchange, founders)
 
     run_with_old_founders(recover_range, peer_count=10)

@@ -11,7 +11,7 @@ from topicring.gossip.range_map import Route
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, PeerInfo
 from topicring.protocol.steps import SourcePhase
-from topicring.recovery.messages import Import, StateSummary
+from topicring.recovery.messages import Import
 from topicring.recovery.ranking import Choice, Copy, choose_copies, list_copies
 from topicring.recovery.survey import Survey, SurveyedCopy, SurveyedGroup
 from topicring.storage.disk import Identity
@@ -64,21 +64,19 @@ def plan_recovery(
     kept_names: Collection[str] = (),
     fixed_choices: Sequence[Choice] = (),
 ) -> Plan:
-    """A live group keeps its keys, unless it is superseded. Each other key goes to its best copy.
+    """A live group keeps every key that it owns. Each other key goes to its best copy.
 
     `fixed_choices`, if any, name those copies instead. They are in key order, and fill all gaps.
     """
     live = {group.id: group for group in survey.groups if group.is_live}
     leaders = {id_: SurveyedCopy(g.best, g.state) for id_, g in live.items()}
-    forks = {id_: g.state.interval for id_, g in live.items() if _is_superseded(g.state, survey)}
     owners = {
         leader.name: _create_assignment(survey, leader, leader.state.interval)
-        for id_, leader in leaders.items()
-        if leader.state.interval and id_ not in forks
+        for leader in leaders.values()
+        if leader.state.interval
     }
     gaps = IntervalSet(owner.interval for owner in owners.values()).find_gaps(KEY_SPACE)
     dead_ids = _find_dead_ids(survey.groups, routes, gaps)
-    dead_ids |= {id_ for id_, keys in forks.items() if keys and any(map(keys.overlaps, gaps))}
     blocked = [leaders[id_] for id_ in live if _get_awaited_partner(live[id_]) in dead_ids]
     copies = [*list_copies(blocked), *list_copies(survey.copies)]
     choices = _merge_choices(list(fixed_choices or choose_copies(gaps, copies, survey, kept_names)))
@@ -114,20 +112,6 @@ def plan_recovery(
     ]
     assignments.sort(key=lambda owner: owner.interval)
     return Plan(assignments, sorted(dead_ids), choices, list(_list_kept_edges(blocked)))
-
-
-def _is_superseded(state: StateSummary, survey: Survey) -> bool:
-    """Return whether current members of other groups hold all its keys at higher generations.
-
-    Old disks have then formed a group again that had merged away. That fork ends by itself only
-    once every range has a leader, and its peers may be the voters that a range lacks.
-    """
-    if state.interval is None or state.outgoing or state.incoming:
-        return False
-    others = [group.state for group in survey.groups if group.is_live]
-    others += (c.state for c in survey.copies if not (c.is_quarantined or c.member.is_fenced))
-    newer = (other.interval for other in others if other.generation > state.generation)
-    return not IntervalSet(filter(None, newer)).find_gaps(state.interval)
 
 
 def _list_kept_edges(blocked: list[SurveyedCopy]) -> Iterator[Restoration]:

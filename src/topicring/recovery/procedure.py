@@ -477,8 +477,7 @@ def _build_fence(survey: Survey, plan: Plan, generation: int, survey_time: float
     ]
     intervals += (edge.interval for edge in plan.kept_edges)
     replaced_ids = tuple(group.id for group in plan.replaced_groups)
-    fenced_ids = {*replaced_ids, *plan.dead_ids}
-    live_ids = [g.id for g in survey.groups if g.is_live and g.id not in fenced_ids]
+    live_ids = [g.id for g in survey.groups if g.is_live and g.id not in replaced_ids]
     survivors = [
         reply.peer
         for reply in survey.replies.values()

@@ -118,28 +118,6 @@ def test_one_copy_does_not_take_the_live_range_between_two_gaps():
     assert [assignment.interval for assignment in plan.assignments] == [LOW, MIDDLE.join(HIGH)]
 
 
-def test_live_group_is_given_up_if_a_later_group_holds_all_its_keys():
-    live, copy = build_live_group("b", 2, LOW), build_copy(build_report("a"), generation=2)
-    plan = create_plan([live.best, copy.member], [live], [copy])
-    assert [(owner.peer.name, owner.interval) for owner in plan.assignments] == [("a", KEY_SPACE)]
-    assert plan.dead_ids == [2]
-
-
-@pytest.mark.parametrize(
-    "copy",
-    [
-        build_copy(build_report("a"), MIDDLE.join(HIGH), 2),
-        build_copy(build_report("a", is_fenced=True), generation=2),
-        SurveyedCopy(build_report("a"), build_state(generation=2), is_quarantined=True),
-    ],
-    ids=["partial", "fenced", "quarantined"],
-)
-def test_live_group_keeps_its_keys_beside_other_copies_of_a_higher_generation(copy):
-    live = build_live_group("b", 2, LOW.join(MIDDLE))
-    plan = create_plan([live.best, copy.member], [live], [copy])
-    assert [choice.interval for choice in plan.choices] == [HIGH] and not plan.dead_ids
-
-
 def test_member_of_a_live_group_exports_its_quarantined_copy():
     live = build_live_group("b", 2, LOW)
     copy = SurveyedCopy(build_report("a"), build_state(), is_quarantined=True)
