@@ -37,6 +37,9 @@ A confirmation advances the clock once. Exempting a confirmed member for 45 s wo
 The plan was a time in the request that founds the group. Every receiver would adopt the same number on arrival, so that number may as well be 0, and the request is unchanged.
 A founder that stores the group late starts behind: it catches up, or changes its id if that was over 14.2 s. A recovery founds a group of one voter, which is a quorum whatever its clock says.
 
+**That was undone.** An independent tester rebooted a majority. Its new leader started the clock at its wall time, as any leader without one does, so the other voters were 1.8 billion seconds behind, and lost their ids.
+Starting founders at their own wall times would make a new group depend on synchronized clocks. The founder's time in the request, the original plan, avoids both, and was not built.
+
 ## Evidence
 
 `test_hidden_snapshots.py` combines up to 2 slow or stopped clocks, pauses, and duplicates that are up to 12 s late, with ages from 15.0 s. Before these changes, 74 of its first 300 seeds gave a stale read or lost an entry. Now 3,000 pass.
@@ -54,4 +57,4 @@ An ack has 9 more bytes. An append and a status have 1 more, or 9 while the foll
 
 - [Drift during a long partition, and founders that start seconds apart](bugs/bug-10.17-drift-hides-restored-voter.md).
 - [A snapshot of a group's only voter](bugs/bug-10.18-snapshot-of-only-voter.md).
-- A member of this release does not follow a leader of 0.6.0 forward. It changes its id once it has drifted by the gap.
+- A leader of 0.6.0 confirms no offset, so its followers adopt its time at once, as that release does. At first they did not, and one fast leader expired all their ids.

@@ -1,7 +1,6 @@
 """An exchange gets one ring, whatever `bootstrap` commands are run."""
 
 import asyncio
-from collections import defaultdict
 from functools import partial
 from unittest import mock
 
@@ -11,10 +10,9 @@ from tests.support.simulation.network import SimulatedNetwork
 from tests.support.simulation.run import run_scenario
 from tests.support.simulation.scenario import build_plain_scenario
 from topicring.membership import founding
-from topicring.membership.new_groups import OFFER_LIFETIME, FoundedGroup
+from topicring.membership.new_groups import OFFER_LIFETIME
 from topicring.model.errors import ForbiddenError, InvalidRequestError
 from topicring.model.ring import PeerInfo
-from topicring.raft.driver.watermark import decode_watermark
 
 
 async def check_overlapping_commands(exchange, first_nodes, second_nodes):
@@ -135,27 +133,3 @@ def test_founders_that_name_each_other_need_no_answer_from_another_seed():
         await exchange.wait_until(lambda: late_node.is_ready)
 
     run_scenario(build_plain_scenario(), script=run_command)
-
-
-def test_founders_have_one_group_clock_before_their_first_leader():
-    """Without it, nothing would show the age of a memory snapshot from that time."""
-    store_replica, start_times = FoundedGroup.store_replica, defaultdict(list)
-
-    async def store_and_record(group, context):
-        stored = await store_replica(group, context)
-        mark = decode_watermark(context.disk.read_watermark())
-        assert mark.group_clock_offset == stored.group_clock_offset is not None
-        group_time = context.runtime.get_time() + stored.group_clock_offset
-        start_times[group.request.group_id].append(context.runtime.get_wall_time() - group_time)
-        return stored
-
-    async def found_and_split(exchange):
-        await exchange.bootstrap_ring(5)
-        for _ in range(5):
-            exchange.add_node()
-        await exchange.wait_until_converged()
-
-    with mock.patch.object(FoundedGroup, "store_replica", store_and_record):
-        run_scenario(build_plain_scenario(), script=found_and_split)
-    assert [len(times) for times in start_times.values()] == [5, 5]
-    assert all(max(times) - min(times) < 0.5 for times in start_times.values())

@@ -53,8 +53,7 @@ class FoundedGroup:
         state.incoming = request.incoming
         identity = Identity(request.ring_id, request.group_id, self.member_id)
         content = self.content or Content(RangeCapture(state).export_chunks())
-        now = context.runtime.get_time()
-        return await create_founder(context.disk, identity, request.members, *content, now=now)
+        return await create_founder(context.disk, identity, request.members, *content)
 
 
 @dataclass(frozen=True)

@@ -4,6 +4,7 @@ import math
 
 from topicring.model.clocks import LeaseMode
 from topicring.model.ring import MemberId
+from topicring.model.versions import PROTOCOL_VERSION_7
 from topicring.protocol.raft_messages import (
     Ack,
     Append,
@@ -302,8 +303,15 @@ class Follower:
         if append.min_clock_offset is not None:
             clock.raise_offset(min(append.min_clock_offset, leader_time - now))
         lag, clock.disputed_offset = clock.measure_lag(leader_time, now), None
+        if lag > 0 and self._has_older_leader():
+            clock.raise_offset(leader_time - now)
         self._leader_offset = leader_time - now if lag > 0 else None
         return clock.matches_time(leader_time, now)
+
+    def _has_older_leader(self) -> bool:
+        """A leader of release 0.6.0 confirms no offset, so drift would add up to an expiry."""
+        leader = self._local.log.configuration.get_member(self._leader_id)
+        return leader is not None and leader.peer.version == PROTOCOL_VERSION_7 - 1
 
     def _record_round(self, append: Append) -> None:
         """Whoever confirms a round knows the deadlines that were fixed up to it."""

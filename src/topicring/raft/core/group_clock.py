@@ -20,8 +20,6 @@ within MAX_TIME_GAP. A wall clock's step changes no group clock. formal/resumes.
 
 from topicring.model.clocks import MAX_CLOCK_OFFSET
 from topicring.model.ring import MAX_CLOCK_DRIFT
-from topicring.model.versions import PROTOCOL_VERSION_7
-from topicring.protocol.raft_state import Configuration
 from topicring.raft.core.errors import IdExpiredError
 
 MIN_SNAPSHOT_AGE = 15.0  # The fault model includes every older snapshot.
@@ -30,14 +28,6 @@ MAX_STALL_DURATION = MIN_SNAPSHOT_AGE * (1 - MAX_CLOCK_DRIFT)  # That age on one
 # wall clocks by twice MAX_CLOCK_OFFSET, and group clocks by a round trip, which is less.
 MAX_TIME_GAP = MAX_STALL_DURATION / (1 + MAX_CLOCK_DRIFT) - 2 * MAX_CLOCK_OFFSET
 CLOCK_SOURCE_COUNT = 2  # One fast monotonic clock must not expire the other ids.
-
-
-def compute_founder_offset(configuration: Configuration, now: float) -> float | None:
-    """Return the offset that starts a new group's clock at 0. All founders start together.
-
-    A founder of protocol version 6 would start it at its wall time, once it leads.
-    """
-    return -now if configuration.version >= PROTOCOL_VERSION_7 else None
 
 
 class GroupClock:

@@ -17,7 +17,6 @@ from topicring.protocol.raft_state import (
     SnapshotPoint,
 )
 from topicring.raft.core.discard import build_empty_copy
-from topicring.raft.core.group_clock import compute_founder_offset
 from topicring.raft.core.modes import set_best_mode
 from topicring.raft.driver import watermark
 from topicring.raft.driver.applier import CapturedState
@@ -105,17 +104,12 @@ async def create_founder(
     members: Sequence[Member],
     chunks: Iterable[bytes],
     files: Sequence[StoredFile] = (),
-    now: float | None = None,
 ) -> StoredReplica:
-    """Store the first state of a group. All founders must pass equal `members` and states.
-
-    If they pass their monotonic times as `now`, the group clock starts before the first leader.
-    """
+    """Store the first state of a group. All founders must pass equal `members` and states."""
     if not any(member.is_voter for member in members):
         raise ValueError(f"members of group {identity.group_id} must include a voter")
     point = SnapshotPoint(1, 1, set_best_mode(Configuration(1, tuple(members))))
-    offset = None if now is None else compute_founder_offset(point.configuration, now)
-    return await _create_replica(disk, identity, Snapshot(point, tuple(chunks), files), offset)
+    return await _create_replica(disk, identity, Snapshot(point, tuple(chunks), files))
 
 
 async def replace_with_founder(
@@ -134,13 +128,9 @@ async def create_learner(
     return await _create_replica(disk, identity, Snapshot(SnapshotPoint(0, 0, configuration), ()))
 
 
-async def _create_replica(
-    disk: Disk, identity: Identity, snapshot: Snapshot, clock_offset: float | None = None
-) -> StoredReplica:
-    hard_state = HardState(snapshot.point.term)
-    stored = StoredReplica(identity, hard_state, snapshot, (), group_clock_offset=clock_offset)
+async def _create_replica(disk: Disk, identity: Identity, snapshot: Snapshot) -> StoredReplica:
+    stored = StoredReplica(identity, HardState(snapshot.point.term), snapshot, ())
     # The watermark goes first, so a disk with another identity is always the older of the two.
-    mark = watermark.build_watermark(stored)
-    watermark.write_watermark(disk, msgspec.structs.replace(mark, group_clock_offset=clock_offset))
+    watermark.write_watermark(disk, watermark.build_watermark(stored))
     await disk.create(identity, stored.hard_state, snapshot)
     return stored

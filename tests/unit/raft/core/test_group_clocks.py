@@ -4,11 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from tests.support.open_bugs import mark_open_bug
+from tests.support.raft import group as group_support
 from tests.support.raft.group import Group
 from topicring.model.ring import MAX_CLOCK_DRIFT
 from topicring.model.versions import PROTOCOL_VERSION_7
 from topicring.protocol.raft_messages import Ack, Status, VoteRequest
-from topicring.raft.core.group_clock import MAX_TIME_GAP, MIN_SNAPSHOT_AGE, compute_founder_offset
+from topicring.raft.core.clocks import GroupClocks
+from topicring.raft.core.group_clock import MAX_TIME_GAP, MIN_SNAPSHOT_AGE
 
 
 def start_group(voter_count, learner_count=0):
@@ -242,18 +244,9 @@ def test_lagging_follower_takes_no_short_append_from_a_restored_leader():
     assert group[4].log.last_index == group[5].log.last_index == last_index
 
 
+@mark_open_bug("10.10: a founder has no group clock before it has heard a leader")
 def test_snapshot_of_a_founder_from_before_its_first_leader_forms_no_quorum():
     group = Group(5, get_institution=lambda _: "one")
-    configuration = group[1].images[-1].base.configuration
-    members = [
-        replace(member, peer=replace(member.peer, version=PROTOCOL_VERSION_7))
-        for member in configuration.members
-    ]
-    assert compute_founder_offset(configuration, 0.0) is None  # Its peers have an older version.
-    for server in group.servers.values():
-        server.group_clock_offset = compute_founder_offset(
-            replace(configuration, members=tuple(members)), server.now
-        )
     group[3].start()
     resume_founder = group[3].take_memory_snapshot()
     group.start().run_for(10)
@@ -267,7 +260,7 @@ def test_snapshot_of_a_founder_from_before_its_first_leader_forms_no_quorum():
     lagging = [group[4], group[5]]
     for server in lagging:
         server.start()
-    assert not group.run_for(30, lambda: any(server.is_leader for server in lagging))
+    assert not group.run_for(30, lambda: any(server.is_leader for server in lagging)), "open bug"
 
 
 @pytest.mark.parametrize("reply_type", [Status, Ack])
@@ -318,3 +311,22 @@ def test_snapshot_of_the_only_voter_confirms_no_read_after_others_have_joined():
     request = group[1].request_read()
     group.run_for(10)
     assert group[1].local.lease.confirmed_request < request, "open bug"
+
+
+def test_followers_keep_their_ids_beside_a_fast_leader_of_the_previous_release(monkeypatch):
+    def create_older_member(*arguments):
+        member = create_member(*arguments)
+        return replace(member, peer=replace(member.peer, version=PROTOCOL_VERSION_7 - 1))
+
+    def record_older_status(clocks, follower, status, now):
+        record_status(clocks, follower, replace(status, min_clock_offset=None), now)
+
+    create_member, record_status = group_support.create_member, GroupClocks.record_status
+    monkeypatch.setattr(group_support, "create_member", create_older_member)
+    monkeypatch.setattr(GroupClocks, "record_status", record_older_status)
+    group = start_group(5)
+    for _ in range(40):
+        group[1].step_clock(0.5)
+        group.run_for(1)
+    assert [server.member_id for server in group.servers.values()] == [1, 2, 3, 4, 5]
+    group.commit_write()
