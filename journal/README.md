@@ -165,6 +165,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [The safety net for rebuilding storage, writes and queries](safety-net.md)
 - [What the first campaigns with the new faults found](seed-campaigns.md)
 - [A deterministic simulator for unmodified asyncio peers](simulator.md)
+- [What the fixes after 0.6.0 cost together](cost-of-fixes-0.7.md)
 
 ## Measurements
 

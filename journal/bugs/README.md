@@ -433,6 +433,7 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.85 [A lone `import` at its token's write rate failed after 40 s](bug-10.85-window-starves-batches.md)
 - 10.86 [A bulk load delayed the same client's single writes by up to 28 s](bug-10.86-batches-delay-single-writes.md)
 - 10.87 [A write with a short timeout asked no other URL after a 429](bug-10.87-short-write-skips-other-urls.md)
+- 10.88 [Under congestion, a waiting write is refused after 37 s of its 60 s](bug-10.88-wait-ends-before-timeout.md)
 - 10.100 [Valid requests took a peer far past its memory limit](bug-10.100-requests-exceed-memory.md)
 - 10.101 [A brief shortage of memory made a voter delete its copy](bug-10.101-brief-shortage-deletes-copy.md)
 - 10.102 [A slow joiner exhausted each leader's memory in turn](bug-10.102-slow-joiner-exhausts-leader.md)
@@ -480,7 +481,7 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.169 [A stop grant did not follow its holder to another group](bug-10.169-stop-grant-stays-behind.md)
 - 10.180 [The simulator queried a gateway whose seeds had all moved](bug-10.180-simulated-gateway-keeps-moved-seeds.md)
 - 10.181 [After a handover for a slow uplink, another voter of the same host won](bug-10.181-leadership-returns-to-slow-host.md)
-- 10.182 [`recover` did nothing while a range's voters ran a fork of a merged group](bug-10.182-fork-hides-leaderless-range.md)
+- 10.182 [`recover` does nothing while a range's voters run a fork of a merged group](bug-10.182-fork-hides-leaderless-range.md)
 - 10.183 [A simulated disk limit left out a copy that had to stay](bug-10.183-simulated-disk-limit-omits-kept-copy.md)
 - 10.200 [A false `lost_writes` alert after a power cut](bug-10.200-false-lost-writes-after-power-cut.md)
 - 10.201 [`recover` founded a group from a damaged copy](bug-10.201-recovery-keeps-damaged-copy.md)
@@ -498,6 +499,7 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.213 [The founding ticket stays valid after a ring is founded elsewhere](bug-10.213-ticket-outlives-founding-elsewhere.md)
 - 10.214 [`harvest` withdrew a dataset behind three more forms of link or total](bug-10.214-more-links-to-unread-datasets.md)
 - 10.215 [`demo` sometimes ended with a partial answer](bug-10.215-demo-fails-after-kill.md)
+- 10.216 [A diverged copy with a damaged segment raises no alert](bug-10.216-damaged-diverged-copy-has-no-alert.md)
 - 10.220 [After slow calls, one silent member makes answers partial](bug-10.220-slow-calls-disable-hedging.md)
 - 10.221 [One batch of texts blocks other clients' text queries](bug-10.221-text-batch-starves-clients.md)
 - 10.222 [An overloaded range is reported as unreachable](bug-10.222-overload-reported-as-outage.md)
