@@ -6,9 +6,15 @@ import weakref
 
 import pytest
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.damage_steps import list_segment_paths
 from tests.support.simulation.file_system import File
-from tests.support.simulation.recovery_harness import RecoveryHarness, sort_leader_last
+from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
+from tests.support.simulation.recovery_steps import (
+    register_later_rows,
+    resume_nodes,
+    roll_back_majority,
+)
 from topicring.model.errors import UnavailableError
 from topicring.recovery import quarantine
 from topicring.recovery.lost_copies import CHECK_PERIOD
@@ -174,3 +180,28 @@ def test_deleted_corrupt_copy_leaves_no_file_open(harness, monkeypatch):
         await harness.wait_until(lambda: not list_quarantined(holder))
         await asyncio.sleep(1)
         assert handles and not any(handle() for handle in handles)
+
+
+@mark_open_bug("10.216: a copy that is corrupt at the start is never compared with a leader")
+def test_damaged_holder_of_a_forgotten_write_raises_an_alert(harness):
+    async def start_and_write_files(group_count):
+        groups = await start_groups(group_count)
+        for node in groups[0]:
+            await list_segment_paths(node)
+        return groups
+
+    start_groups, harness.start_groups = harness.start_groups, start_and_write_files
+
+    @harness.run_test
+    async def run_steps():
+        resumed, (holder, other), expected_keys = await roll_back_majority(harness)
+        holder.kill()
+        resume_nodes([holder])
+        harness.destroy_nodes([other])
+        await register_later_rows(harness, resumed[0], write_count=10)
+        assert set(expected_keys) - set(get_keys(resumed[0]))
+        damage_copy(holder, "segment bit")
+        holder.start()
+        await harness.wait_until(lambda: list_quarantined(holder))
+        await asyncio.sleep(4 * CHECK_PERIOD)
+        assert "quarantine-1" in " ".join(holder.peer.get_status().warnings), "open bug"
