@@ -11,8 +11,10 @@
 #     options    Filters and batches, by benchmarks/query_options.py. It takes about 3 minutes.
 #     churn      20 minutes of peak load with 50% churn an hour, then the count of demotions and
 #                handovers by cause. It needs TIME_LIMIT=2400.
-#     harvest    HARVEST_SECONDS (300) of peak load with that churn, and 5,000 changed realistic rows
-#                a second from 5 publishers. It needs TIME_LIMIT=1500.
+#     harvest    HARVEST_SECONDS (300) of peak load, and 5,000 changed realistic rows a second from
+#                5 publishers. Each minute, 3 peers are killed, one of them a leader, and 3 join.
+#                It needs TIME_LIMIT=1500.
+#     harvest=RATE,...   One such stage for each query rate.
 #     parts      One stage each of only the queries, the single writes and the harvest.
 #     restart    Stop and start all peers, then query at once.
 #
@@ -23,22 +25,24 @@
 # another checkout's `topicring`, so that one load generator measures both.
 # STAGE_OPTIONS overrides options of `topicring bench` in every stage, such as `--duration 8`.
 # A run takes 7 to 10 minutes. TIME_LIMIT is the timeout, in seconds, of all steps but the cleanup.
-# OUTPUT_DIRECTORY, if set, receives the reports and the peers' logs.
+# OUTPUT_DIRECTORY, if set, receives the reports, the logs and the samples of role_costs.py.
 set -u
 : "${PEERS:=1000}" "${DESCRIPTORS:=12500000}" "${PROFILE:=topics}" "${SAMPLE_SIZE:=0}"
 : "${TIME_LIMIT:=780}" "${HARVEST_SECONDS:=300}" "${GROUP_SIZE:=auto}"
 query_rate=$((3 * PEERS)) write_rate=$((PEERS / 2))
 (($#)) || set -- peak queries hot
 topicring=.venv/bin/topicring
+scripts=$(realpath "$(dirname "$0")")
 dir=$(mktemp -d -p "${TMPDIR:-/var/tmp}") || exit
 exit_code=0
 
 save_output() {
-  mkdir -p "$1" && cp "$dir"/*.json* "$1"
+  mkdir -p "$1" && cp "$dir"/*.json* "$dir"/*.txt "$1"
   jq -r '.peers[].log_file' "$dir/ring/cluster.json" | xargs -r cp -t "$1"
 }
 
 delete_cluster() {
+  jobs -p | xargs -r kill 2>/dev/null
   [[ -z ${OUTPUT_DIRECTORY:-} ]] || save_output "$OUTPUT_DIRECTORY"
   timeout -k 5 90 $topicring cluster down --data-dir "$dir/ring" --delete >/dev/null ||
     jq '.peers[].pid' "$dir/ring/cluster.json" | xargs -r kill -9 2>/dev/null
@@ -85,8 +89,8 @@ run_stages() {
     ${STAGE_OPTIONS:-} --query-rate "${@:2}"
   print_report "$1" '.stages[]' '\(.query_rate)/s p50/p99=\(.query_p50_ms|r)/\(.query_p99_ms|r)
     worst_p99=\(.worst_10_s_p99_ms|r) harvest=\(.harvest_rate // 0|round)/\(.harvest_batch_p99_ms // 0|round)
-    miss%=\(.query_miss_percent|r) in_time=\(.rate_answered_in_300_ms|round)
-    write=\(.write_p99_ms|r)/\(.write_misses|add // 0)
+    misses=\(.query_misses|add // 0) miss%=\(.query_miss_percent|r) in_time=\(.rate_answered_in_300_ms|round)
+    write=\(.write_p50_ms|r)/\(.write_p99_ms|r)/\(.write_misses|add // 0)
     cores=\(.cpu_cores|r) cpu_ms=\((.cpu_cores - $load[0].summary.idle_cpu_cores) * 1000 * $duration
       / ([.query_count - (.query_misses|add // 0), 1]|max)|r)
     busiest=\(.busiest_peer_cpu_over_mean|r) peers=\(.peers_contacted_mean|r)/\(.peers_contacted_p99)
@@ -104,14 +108,21 @@ list_harvest_options() {
   done
 }
 
-# Usage: run_churn NAME SECONDS OPTIONS...
+# Usage: run_churn NAME EVENTS SHARE STAGE_SECONDS QUERY_RATES OPTIONS...
 # Each demotion is labelled with the peer's churn event, or as `running` if it had none.
 run_churn() {
-  local duration=$2 stage_timeout=$(($2 + 400)) start_time
+  local separators=${5//[^,]/} start_time
+  local duration=$((($4 + 5) * (${#separators} + 1)))
+  local stage_timeout=$((duration + 400))
   start_time=$(date -u +%FT%T)
-  .venv/bin/python -m tests.faults churn --data-dir "$dir/ring" --share 0.0167 \
-    --duration "$duration" >"$dir/churn.jsonl" &
-  run_stages "$1" $query_rate --duration "$duration" "${@:3}"
+  : >"$dir/log"
+  (
+    timeout 400 sh -c 'until grep -q Sending "$0"; do sleep 1; done' "$dir/log" || exit
+    python=$PWD/.venv/bin/python
+    cd "$scripts/.." && exec "$python" -m tests.faults churn --data-dir "$dir/ring" \
+      --events "$2" --share "$3" --duration $duration >"$dir/churn.jsonl"
+  ) &
+  run_stages "$1" "$5" --duration "$4" "${@:6}"
   wait $! || exit_code=1
   jq -r '.event + if .error then " failed" else "" end' "$dir/churn.jsonl" | sort | uniq -c
   jq -r '.peers[].log_file' "$dir/ring/cluster.json" |
@@ -139,6 +150,7 @@ if ((SAMPLE_SIZE)); then
   manifest_options+=(--sample "$dir/sample.jsonl")
 fi
 start_cluster start --peers "$PEERS" --group-size "$GROUP_SIZE" "${manifest_options[@]}"
+.venv/bin/python "$scripts/role_costs.py" "$dir/ring/cluster.json" >"$dir/roles.txt" &
 run_bench load 400 --batch-size 10000 --settle-time 30 --settle-timeout 150 --duration 0 || exit
 print_report load .summary "t=$SECONDS"' rate=\(.load_rate // 0|round)
   with_rebalancing=\(.load_rate_with_rebalancing // 0|round) ranges=\(.range_count)
@@ -150,11 +162,14 @@ for step; do
     queries) run_stages queries $query_rate,$query_rate --write-rate 0 ;;
     hot) run_stages hot $query_rate --hot-share 0.3 --warmup 10 ;;
     options)
-      timeout 260 .venv/bin/python "$(dirname "$0")/query_options.py" "$dir/ring/cluster.json" \
+      timeout 260 .venv/bin/python "$scripts/query_options.py" "$dir/ring/cluster.json" \
         --descriptors "$DESCRIPTORS" --profile "$PROFILE" || exit_code=1
       ;;
-    churn) run_churn churn 1200 ;;
-    harvest) run_churn harvest "$HARVEST_SECONDS" $(list_harvest_options 500) ;;
+    churn) run_churn churn mixed 0.0167 1200 $query_rate ;;
+    harvest | harvest=*)
+      [[ $step == *=* ]] || step+="=$query_rate"
+      run_churn harvest kills 0.006 "$HARVEST_SECONDS" "${step#*=}" $(list_harvest_options 500)
+      ;;
     parts)
       run_stages queries $query_rate --write-rate 0
       run_stages writes 10

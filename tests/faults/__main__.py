@@ -19,7 +19,7 @@ import msgspec
 import numpy as np
 
 from tests.support.faults.checker import Checker
-from tests.support.faults.churn import ChurnDriver
+from tests.support.faults.churn import EVENT_CYCLES, ChurnDriver
 from tests.support.faults.exchange import fetch_json
 from tests.support.faults.history import Listing, Write, create_header, load_history, write_record
 from tests.support.faults.recorder import Recorder, create_session
@@ -245,11 +245,18 @@ def load_baseline(path):
 )
 @click.option("--duration", type=POSITIVE, default=600.0, help="In seconds.")
 @click.option("--seed", type=int, default=0)
-def run_churn(data_directory, share, duration, seed):
+@click.option(
+    "--events",
+    "cycle_name",
+    type=click.Choice(list(EVENT_CYCLES)),
+    default="mixed",
+    help="With `kills`, no peer leaves, and every third killed peer is a leader.",
+)
+def run_churn(data_directory, share, duration, seed, cycle_name):
     """Make peers of a local cluster join, leave and crash. Print one JSON line per event."""
     try:
         driver = ChurnDriver(data_directory, seed, lambda report: click.echo(json.dumps(report)))
-        failure_count = asyncio.run(driver.run_events(share, duration))
+        failure_count = asyncio.run(driver.run_events(share, duration, cycle_name))
     except (FileNotFoundError, ValueError) as error:
         raise click.ClickException(str(error)) from error
     sys.exit(bool(failure_count))

@@ -7,12 +7,16 @@ import random
 import time
 from pathlib import Path
 
+import aiohttp
 import psutil
 
-from tests.support.faults.exchange import run_command
+from tests.support.faults.exchange import fetch_json, run_command
 
 # Half of the events are joins, so the cluster keeps its size.
-EVENT_CYCLE = ("join", "kill", "join", "leave")
+EVENT_CYCLES = {
+    "mixed": ("join", "kill", "join", "leave"),
+    "kills": ("kill-leader", "join", "kill", "join", "kill", "join"),
+}
 
 
 def find_process(peer):
@@ -36,14 +40,15 @@ class ChurnDriver:
         # `cluster add` rewrites cluster.json, so joins run one at a time.
         self._join_lock = asyncio.Lock()
 
-    async def run_events(self, share_per_minute, duration):
+    async def run_events(self, share_per_minute, duration, cycle_name="mixed"):
         """Start events on schedule, even if earlier ones still run. Return the failure count."""
         peer_count = sum(find_process(peer) is not None for peer in self._joined_peers)
         if not peer_count:
             raise ValueError(f"no peer of {self._data_directory} is running")
         interval = 60 / (share_per_minute * peer_count)
         tasks = []
-        for event in itertools.islice(itertools.cycle(EVENT_CYCLE), round(duration / interval)):
+        events = itertools.cycle(EVENT_CYCLES[cycle_name])
+        for event in itertools.islice(events, round(duration / interval)):
             tasks.append(asyncio.create_task(self._run_event(event)))
             await asyncio.sleep(interval)
         return sum("error" in report for report in await asyncio.gather(*tasks))
@@ -51,8 +56,19 @@ class ChurnDriver:
     def _load_peers(self):
         return json.loads((self._data_directory / "cluster.json").read_text())["peers"]
 
-    def _choose_peer(self):
-        peers = [peer for peer in self._joined_peers if peer["name"] not in self._removed_names]
+    def _list_remaining_peers(self):
+        return [peer for peer in self._joined_peers if peer["name"] not in self._removed_names]
+
+    async def _fetch_leaders(self):
+        peers = self._list_remaining_peers()
+        async with aiohttp.ClientSession() as session:
+            for peer in peers:
+                if ring := await fetch_json(session, peer["url"] + "/v1/ring"):
+                    names = {key_range["leader"] for key_range in ring["ranges"]}
+                    return [peer for peer in peers if peer["name"] in names]
+        return []
+
+    def _choose_peer(self, peers):
         self._random.shuffle(peers)
         for peer in peers:
             if process := find_process(peer):
@@ -71,12 +87,14 @@ class ChurnDriver:
                     )
                     self._joined_peers = self._load_peers()
             else:
-                peer, process = self._choose_peer()
+                is_leader = event == "kill-leader"
+                peers = await self._fetch_leaders() if is_leader else self._list_remaining_peers()
+                peer, process = self._choose_peer(peers)
                 report["peer"] = peer["name"]
-                if event == "kill":
-                    process.kill()
-                else:
+                if event == "leave":
                     await run_command("leave", "--data-dir", peer["data_dir"])
+                else:
+                    process.kill()
         except RuntimeError as error:
             report["error"] = str(error)
         report["seconds"] = round(time.monotonic() - start, 3)
