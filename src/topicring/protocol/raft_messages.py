@@ -69,6 +69,8 @@ class Append(_Message, frozen=True, tag=0):
     max_clock_offset: float | None = None
     # That of the receiver's last status, whose clock the leader has found not to be far behind.
     min_clock_offset: float | None = None
+    # The next append may be a `standby_interval` later, unless a status has `has_readers`.
+    is_deferred: bool = False
 
 
 class Status(_Message, frozen=True, tag=1):
@@ -97,6 +99,7 @@ class Status(_Message, frozen=True, tag=1):
     group_time: float | None = None
     required_entry: RequiredEntry | None = None  # None from protocol version 6.
     min_clock_offset: float | None = None  # The offset that would match the last append, if higher.
+    has_readers: bool = False  # A read without a lease has recently needed the latest entries.
 
 
 class VoteRequest(_Message, frozen=True, tag=2):

@@ -656,6 +656,60 @@ class DiscardFuzzer(Fuzzer):
         super()._check_liveness()
 
 
+class StandbyFuzzer(StreamFuzzer):
+    """Members enter and leave standby, and get reads, in each of the three lease modes."""
+
+    def _create_group(self, seed):
+        self._min_voter_count = (5, 5, 3, 5)[seed % 4]
+        options = {"is_one_host": seed % 4 == 1, "is_multi_host": seed % 8 == 2}
+        return Group(self._min_voter_count, 3, seed, max_drift=MAX_CLOCK_DRIFT, **options)
+
+    def _run_faults(self):
+        self._standby_ids = set()
+        super()._run_faults()
+
+    def _start_admitted_members(self):
+        """The base class calls it after every action. Each leader adopts the last set."""
+        super()._start_admitted_members()
+        if self._standby_ids is None:
+            return
+        if not self._standby_ids or self._rng.random() < 0.1:
+            self._standby_ids = {key for key in self.group.peer_names if self._rng.random() < 0.8}
+        for server in self._sample_leaders():
+            self.group.counters["deferred_members"] += len(server.node.leader.tracker.deferred)
+            server.set_standby_members(*self._standby_ids)
+
+    def _do_poll(self):
+        super()._do_poll()
+        if self._rng.random() < 0.03:
+            for server in self._sample_running():
+                server.begin_poll()
+
+    def _check_liveness(self):
+        group, self._standby_ids = self.group, None
+        for server in group.running:
+            if server.node.leader is not None:
+                server.node.leader.set_standby_members((), server.now)
+        super()._check_liveness()
+        leader = group.leader
+        servers = [group.find_server(member.id) for member in leader.log.configuration.members]
+        leader.set_standby_members(*(server.member_id for server in servers))
+        for _ in range(3):
+            index = leader.propose(is_routine=True)
+            assert not group.run_for(5.5, lambda: not all(s.is_current for s in servers))
+            assert all(
+                server.log.synced_index >= index
+                for server in servers
+                if server.local.lease.is_deferred
+            )
+
+
+class StandbyClockFuzzer(StandbyFuzzer, ClockFuzzer):
+    """The same with faulty clocks."""
+
+    _create_group = ClockFuzzer._create_group
+
+
 def run_seeds(seeds, fuzzer_class=Fuzzer):
     counters = Counter()
     for seed in seeds:
@@ -668,5 +722,11 @@ def run_seeds(seeds, fuzzer_class=Fuzzer):
 
 
 if __name__ == "__main__":
-    for fuzzer_class in (Fuzzer, *Fuzzer.__subclasses__(), SmallSnapshotFuzzer):
+    for fuzzer_class in (
+        Fuzzer,
+        *Fuzzer.__subclasses__(),
+        SmallSnapshotFuzzer,
+        StandbyFuzzer,
+        StandbyClockFuzzer,
+    ):
         print(dict(run_seeds(range(int(sys.argv[1]), int(sys.argv[2]) + 1), fuzzer_class)))

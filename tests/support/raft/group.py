@@ -16,6 +16,7 @@ from tests.support.raft.checker import Checker
 from topicring.model.clocks import MAX_CLOCK_OFFSET
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import VOTER_COUNT, Member, PeerInfo
+from topicring.model.versions import PROTOCOL_VERSION_7
 from topicring.protocol.raft_messages import (
     Append,
     ShortAppend,
@@ -48,7 +49,9 @@ WALL_TIME_ORIGIN = 1_800_000_000.0
 
 def create_member(member_id, is_voter):
     """`Group.locate_member` adds the host and the institution."""
-    return Member(member_id, PeerInfo(f"p{member_id}", "", "", ""), is_voter)
+    return Member(
+        member_id, PeerInfo(f"p{member_id}", "", "", "", version=PROTOCOL_VERSION_7), is_voter
+    )
 
 
 class DiskImage(NamedTuple):
@@ -286,6 +289,15 @@ class Server:
 
     def transfer_leadership(self, member_id):
         self.node.leader.begin_transfer(member_id, self.now)
+        self.advance()
+
+    def set_standby_members(self, *member_ids):
+        self.node.leader.set_standby_members(member_ids, self.now)
+        self.advance()
+
+    def begin_poll(self):
+        """Take the driver's steps in the core at a quorum read."""
+        self.node.follower.record_read(self.now)
         self.advance()
 
     def request_read(self):

@@ -20,6 +20,9 @@ from topicring.raft.core.digests import are_digests_different
 from topicring.raft.core.errors import StateRollbackError
 from topicring.raft.core.local import LocalState
 
+# A standby member gets every append for this long after a read, which outlasts that read's poll.
+_READER_LIFETIME = 2.0
+
 
 class Follower:
     def __init__(self, local: LocalState) -> None:
@@ -59,6 +62,8 @@ class Follower:
             or (not entries and append.trim_index > log.base_index)
             or (is_sync_awaited and (append.needs_reply or not entries))
             or append.is_low_latency is not local.is_low_latency
+            or append.is_deferred is not lease.is_deferred
+            or (entries and append.is_deferred)
             or append.impairment is not None
             or local.impairment is not None
             or append.incarnation != local.incarnation
@@ -136,6 +141,7 @@ class Follower:
             return False
         if append.round >= self._round:
             self._record_round(append)
+            local.set_deferred(append.is_deferred, now)
         local.leader_id = leader_id
         return True
 
@@ -168,6 +174,8 @@ class Follower:
         local.trim_index = append.trim_index
         if self._may_hold_copy and append.sync_index > self.sync_index:
             self.sync_index = append.sync_index
+        elif append.is_deferred:  # No later message would start a deferred sync soon.
+            self.sync_index = max(self.sync_index, self._match_index)
         grant = append.grant if append.incarnation == local.incarnation else None
         if grant is not None and grant != local.lease.active_grant:
             local.lease.add_grant(grant, self._match_index)
@@ -213,9 +221,17 @@ class Follower:
 
     def request_commit_index(self, now: float) -> None:
         """Ask the leader not to defer the commit notifications of the entries in the log."""
+        self.record_read(now)
         if self._local.is_low_latency and self._awaited_index < self._match_index:
             self._awaited_index = self._match_index
             self.reply_deadline = now
+
+    def record_read(self, now: float) -> bool:
+        """Keep the leader from deferring this member. Return whether `advance` has to follow."""
+        self._local.read_at = now
+        if self._local.lease.is_deferred:
+            self.reply_deadline = now
+        return self._local.lease.is_deferred
 
     def advance(self, now: float) -> None:
         local = self._local
@@ -264,6 +280,7 @@ class Follower:
             group_time=local.group_clock.read_time(now),
             required_entry=self._build_required_entry(),
             min_clock_offset=self._leader_offset,
+            has_readers=now < local.read_at + _READER_LIFETIME,
         )
         self._rejection = None
         return status

@@ -101,9 +101,22 @@ class GrantIssuer:
         elif progress.grant is not None and progress.grant.request == request.number:
             return None  # The request stays, and yields a lease once the member has caught up.
         index = rules.get_grant_index(self._local.log.commit_index, self._first_index)
-        duration = self._local.timing.lease_duration
+        timing = self._local.timing
+        # Such a grant is no lease. It is one interval old, and has to last for another one.
+        duration = timing.lease_duration + progress.is_deferred * 2 * timing.standby_interval
         progress.grant = Grant(request.number, index, is_caught_up, deadline, duration)
         return progress.grant
+
+    def is_ready_for_reads(self, progress: Progress, now: float) -> bool:
+        """Return whether the member can use its last grant, which is a lease if there are any."""
+        grant = progress.grant
+        return (
+            not progress.is_standby
+            and grant is not None
+            and grant.is_caught_up
+            and (progress is self._own or progress.appended_index >= progress.stream.due_index)
+            and (self._granted_mode is LeaseMode.QUORUM or now < progress.lease.expiry)
+        )
 
     def expire_deadlines(self, now: float) -> None:
         """Forget the leases that have expired by this member's clock and by 3 institutions'."""
@@ -135,6 +148,8 @@ class GrantIssuer:
 
     def _record_lease(self, progress: Progress, request: GrantRequest) -> float:
         """Return the `Grant.deadline` for `request`, and make commits wait for any lease."""
+        if progress.is_standby:
+            return -math.inf
         expiry = request.arrived_at + rules.add_drift(self._local.timing.lease_duration)
         if self._granted_mode is LeaseMode.ONE_HOST:
             progress.lease = progress.lease.extend(expiry, -math.inf, request.round)

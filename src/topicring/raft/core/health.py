@@ -46,17 +46,20 @@ class HealthEvaluator:
     def record_majority(self, index: int, now: float) -> None:
         if index > self._majority_index:
             self._majority_index, self._majority_time = index, now
-            for follower in self._tracker.followers.values():
+            for follower in self._tracker.active.values():
                 self.monitor_append(follower, now)
 
     def monitor_append(self, follower: Progress, now: float) -> None:
-        majority_index = self._majority_index
+        majority_index, stream = self._majority_index, follower.stream
+        if follower.is_deferred:
+            majority_index = min(majority_index, stream.due_index)
         if follower.monitor.append_index or follower.appended_index >= majority_index:
             return
         local = self._local
         missing_bytes = local.log.count_bytes(follower.appended_index, majority_index)
         transfer_time = min(missing_bytes / MIN_BYTES_PER_SECOND, _MAX_APPEND_TIME)
-        start_time = self._majority_time + transfer_time + local.get_delay_allowance(now)
+        start_time = max(self._majority_time, stream.due_time)
+        start_time += transfer_time + local.get_delay_allowance(now)
         allowance = self._allowances.get(follower, follower.monitor.distance)
         follower.monitor.expect_append(majority_index, start_time, allowance, local.timing.max_lag)
 

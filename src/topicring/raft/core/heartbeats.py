@@ -46,21 +46,19 @@ class HeartbeatSchedule:
             self.deadline = now  # The requests that the second part confirms have arrived.
 
     def begin_interval(self, is_broadcasting: bool, now: float) -> Iterable[Progress]:
-        """Return the members that get their heartbeats now."""
+        """Return the active members that get their heartbeats now."""
         local, tracker = self._local, self._tracker
         local.set_low_latency(self._is_low_latency())
         self._interval_start = now
         self.deadline = self.interval_end = now + local.heartbeat_interval
         if not local.is_low_latency:
-            return tracker.followers.values()
+            return tracker.active.values()
         self._second_part = [voter for voter in tracker.voters if voter is not tracker.own][::2]
         if is_broadcasting:
             self.deadline = now + _SECOND_PART_DELAY_AFTER_APPEND
-            return tracker.followers.values()
+            return tracker.active.values()
         self.deadline = now + _SECOND_PART_DELAY
-        return [
-            follower for follower in tracker.followers.values() if follower not in self._second_part
-        ]
+        return [item for item in tracker.active.values() if item not in self._second_part]
 
     def take_second_part(self) -> Sequence[Progress]:
         self.deadline = self.interval_end
@@ -74,6 +72,6 @@ class HeartbeatSchedule:
         return len(self._tracker.voters) % 2 == 1 and all(
             follower.monitor.round_trip <= _LOW_LATENCY_ROUND_TRIP
             and follower.round >= follower.heartbeat_round
-            for follower in self._tracker.followers.values()
+            for follower in self._tracker.active.values()
             if not follower.member.is_absent
         )

@@ -24,6 +24,7 @@ from topicring.raft.core.notifications import NotificationSchedule
 from topicring.raft.core.progress import LeaseBound, Progress
 from topicring.raft.core.recovery import begin_recovery, fill_slots
 from topicring.raft.core.sender import AppendSender
+from topicring.raft.core.standby import StandbySchedule
 from topicring.raft.core.syncs import SyncSelector
 from topicring.raft.core.tracker import GroupTracker
 
@@ -56,6 +57,7 @@ class Leader:
         self._non_routine_index = 0
         # Of the last proposal with `is_routine`, and of the last without it or `is_deferrable`.
         self._write_index = self._control_index = 0
+        self._prompt_index = 0  # Deferred members get this entry and its commit at once.
         self._scheduled: dict[MemberId, Progress] = {}
         self._awaiting_grant: dict[MemberId, Progress] = {}
         # Ends the joint configuration. An inherited one keeps a removed voter as a learner.
@@ -66,6 +68,7 @@ class Leader:
         self.heartbeats = HeartbeatSchedule(local, self.tracker, now)
         self._notifications = NotificationSchedule()
         self._syncs = SyncSelector(local, self.tracker)
+        self._standby = StandbySchedule(local, self.tracker, self.health)
         self.successor_id: MemberId | None = None
         self.must_step_down = False
         self.durable_index = 0  # Committed, and on the disks of COPY_COUNT voters.
@@ -123,7 +126,7 @@ class Leader:
         if is_routine:
             self._write_index = index
         elif not is_deferrable:
-            self._control_index = index
+            self._control_index = self._prompt_index = index
         return index
 
     def prepare_change(self, members: tuple[Member, ...], now: float) -> int | None:
@@ -161,7 +164,17 @@ class Leader:
     def append_probe(self, now: float) -> int:
         """Append an empty entry, which learners sync at once too. It needs only a majority."""
         self._check_available(now)
-        return self._append_entry(b"", now)
+        self._prompt_index = self._append_entry(b"", now)
+        return self._prompt_index
+
+    def set_standby_members(self, member_ids: Iterable[MemberId], now: float) -> bool:
+        """Replace the set of standby members. Return whether `advance` has to follow."""
+        requested_ids = frozenset(member_ids)
+        if requested_ids == self._standby.requested_ids:
+            return False
+        self._standby.requested_ids = requested_ids
+        self._update_standby_members(now)
+        return True
 
     def resign(self, successor_ids: Iterable[MemberId]) -> None:
         """Step down although entries are uncommitted. The longest log is the likeliest to win."""
@@ -208,6 +221,8 @@ class Leader:
             status.released_request, follower.leased_request
         ):
             follower.lease = LeaseBound()
+        if follower.has_readers and follower.is_deferred:
+            self._update_standby_members(now)
         if status.awaited_index > max(self._notifications.due_index, self._local.log.commit_index):
             self._expedite_notifications()
         elif (
@@ -290,11 +305,14 @@ class Leader:
 
     def _record_indices(self, follower: Progress, reply: Ack | Status, now: float) -> bool:
         """Return whether `reply` reports a new sync."""
-        index, last_index = reply.appended_index, self._local.log.last_index
+        index = reply.appended_index
+        due_index = (
+            follower.stream.due_index if follower.is_deferred else self._local.log.last_index
+        )
         if has_synced := reply.synced_index > follower.synced_index:
             follower.synced_at = now
         follower.record_indices(reply, now)
-        if index < last_index:
+        if index < due_index:
             self.health.monitor_append(follower, now)
             self._scheduled[follower.member.id] = follower
         return has_synced
@@ -316,7 +334,7 @@ class Leader:
             return True  # A majority starts the timers for the members that have not replied.
         index, deadline = self.durable_index, self.heartbeats.deadline
         # Replies arrive roughly in the order of the appends, so this loop usually ends at once.
-        for follower in reversed(self.tracker.followers.values()):
+        for follower in reversed(self.tracker.active.values()):
             if follower.appended_index <= index and deadline < follower.lease.expiry:
                 return False
         return True
@@ -373,7 +391,7 @@ class Leader:
         self, configuration: Configuration, command: bytes, now: float
     ) -> int:
         """The index of `configuration` is ignored."""
-        index = self._append_entry(command, now, configuration)
+        index = self._prompt_index = self._append_entry(command, now, configuration)
         self._update_members(LeaseBound(), now)
         return index
 
@@ -398,12 +416,28 @@ class Leader:
             self._awaiting_grant.pop(removed.member.id, None)
         self._sender.set_member_count(len(self.tracker.followers) + 1)
         self.grants.read_configuration()
+        self._update_standby_members(now)
         log = self._local.log
         configuration = log.configuration
         needs_witness = rules.needs_witness(configuration, self._local.id, self._local.peer.host)
         log.witnessed_index = log.writable_index if needs_witness else None
         has_best_mode = set_best_mode(configuration) == configuration
         self._mode_switch_time = math.inf if has_best_mode else now + _MODE_SWITCH_DELAY
+
+    def _update_standby_members(self, now: float) -> None:
+        for follower in self._standby.update_members(now):
+            self._release_entries(follower, now)
+            self.schedule_heartbeat(follower.member.id)
+            if follower.is_deferred:  # Its heartbeats continue until it has learned that.
+                follower.heartbeat_round, follower.heartbeat_time = self._sender.round + 1, now
+
+    def _release_entries(self, follower: Progress, now: float) -> None:
+        """Stop deferring the entries that are now in the log."""
+        stream = follower.stream
+        stream.due_index = self._local.log.last_index
+        stream.due_time = now + follower.monitor.distance
+        self.health.monitor_append(follower, now)
+        self._scheduled[follower.member.id] = follower
 
     def _adopt_incarnation(self, follower: Progress, status: Status, now: float) -> None:
         log = self._local.log
@@ -423,7 +457,8 @@ class Leader:
                 break
             commits_configuration = log.commit_index < log.configuration.index <= index
             if log.commit_index < self._notifications.due_index:
-                self._scheduled |= self.tracker.followers
+                is_prompt = log.commit_index < self._prompt_index
+                self._scheduled |= self.tracker.followers if is_prompt else self.tracker.active
             log.commit_index = index
             if not commits_configuration:
                 break
@@ -510,12 +545,14 @@ class Leader:
             self.schedule_heartbeat(follower.member.id)
 
     def _begin_interval(self, now: float) -> None:
+        self.grants.expire_deadlines(now)
+        self._update_standby_members(now)
+        self._schedule_periodic_heartbeats(self._standby.take_due_heartbeats(now), now)
         self.health.update_impairments(now)
         self.clocks.follow_majority()
         self._sender.group_time = self._local.group_clock.read_time(now)
         followers = self.heartbeats.begin_interval(self._needs_broadcast, now)
         self._schedule_periodic_heartbeats(followers, now)
-        self.grants.expire_deadlines(now)
         self.grants.update_highest_deadline()
         self._local.set_voter_time(self.clocks.get_voter_time(now))
         self._voter_time_offset = self._local.voter_time - now
@@ -528,14 +565,29 @@ class Leader:
 
     def _expedite_notifications(self) -> None:
         self._notifications.stop_deferring(self._local.log.last_index)
-        self._scheduled |= self.tracker.followers
+        self._scheduled |= self.tracker.active
+
+    def _broadcast_entries(self, now: float) -> dict[MemberId, Progress]:
+        """Send the short appends, and return the members that need more than that."""
+        followers, deferred = self.tracker.active, self.tracker.deferred
+        if self._non_routine_index <= self._local.log.commit_index:
+            followers = self._sender.send_short_appends(followers, self._broadcast_index)
+        if not deferred:
+            return followers
+        is_prompt = self._prompt_index > self._broadcast_index
+        for follower in deferred.values() if is_prompt else self._standby.take_due_backlogs():
+            self._release_entries(follower, now)
+        scheduled = self._scheduled | self._awaiting_grant
+        return followers | {key: item for key, item in scheduled.items() if item.is_deferred}
 
     def _serve_followers(self, now: float) -> None:
-        followers = self.tracker.followers
-        if not self._needs_broadcast:
+        if self._needs_broadcast:
+            followers = self._broadcast_entries(now)
+        else:
             followers = self._scheduled | self._awaiting_grant
-        elif self._non_routine_index <= self._local.log.commit_index:
-            followers = self._sender.send_short_appends(followers, self._broadcast_index)
+        for follower in followers.values():
+            if follower.is_deferred and (follower.needs_heartbeat or follower.is_urgent):
+                self._release_entries(follower, now)
         self._needs_broadcast = False
         self._broadcast_index = self._local.log.last_index
         self._scheduled, self._awaiting_grant = {}, {}
@@ -543,7 +595,10 @@ class Leader:
         for member_id, follower in followers.items():
             grant = self.grants.update_grant(follower, self._confirmed_round, now)
             is_reachable = self.tracker.is_reachable(follower, now)
-            has_update = follower.stream.sent_commit_index < due_index or (
+            notified_index = (
+                min(due_index, self._prompt_index) if follower.is_deferred else due_index
+            )
+            has_update = follower.stream.sent_commit_index < notified_index or (
                 grant is not None and follower.is_urgent
             )
             has_sent = is_reachable and self._sender.send_entries(follower)

@@ -11,6 +11,7 @@ from topicring.raft.core import rules
 from topicring.raft.core.timing import Timing
 
 _MAX_OUTSTANDING = 32
+_REMAINING_SHARE = 0.45  # Of a lease duration, at the end of a deferral: the renewal is urgent.
 
 
 class LeaseHolder:
@@ -24,6 +25,7 @@ class LeaseHolder:
         self.confirmed_index = 0  # None of those entries is above this index.
         self.active_grant: Grant | None = None  # Each append repeats it until the next grant.
         self.released_request = 0  # The last request before a release; 0 again with a new lease.
+        self.is_deferred = False  # See standby.py. Its grants are longer, and are no leases.
         self._last_request = 0
         self._read_request = 0  # Readers wait for this request, which may not be made yet.
         self._last_read_request = 0  # The last request that was made for readers.
@@ -37,10 +39,16 @@ class LeaseHolder:
         return self.expiry - now if self.is_held(now) else 0.0
 
     def is_urgent(self, now: float) -> bool:
-        return (
-            self._read_request > self.confirmed_request
-            or self.expiry - now < self._timing.lease_duration / 2
-        )
+        min_remaining = self._timing.lease_duration / 2
+        if self.is_deferred and not self._unmatched_grants:
+            min_remaining += self._timing.standby_interval
+        return self._read_request > self.confirmed_request or self.expiry - now < min_remaining
+
+    def set_deferred(self, is_deferred: bool, now: float) -> None:
+        """A deferred member's grant would outlast, and so hide, the leases that follow it."""
+        if self.is_deferred and not is_deferred:
+            self.expiry = min(self.expiry, now + self._timing.lease_duration * _REMAINING_SHARE)
+        self.is_deferred = is_deferred
 
     def request_read(self) -> int:
         """Return the value of `confirmed_request` at which a read that starts now may proceed."""
@@ -76,7 +84,9 @@ class LeaseHolder:
             self.confirmed_request = grant.request
         if grant.index > self.confirmed_index:
             self.confirmed_index = grant.index
-        expiry = self._request_times.get(grant.request, -math.inf) + grant.duration
+        max_duration = math.inf if self.is_deferred else self._timing.max_lease_duration
+        expiry = self._request_times.get(grant.request, -math.inf)
+        expiry += min(grant.duration, max_duration)
         if grant.is_caught_up and expiry > self.expiry:
             self.expiry, self.deadline = expiry, grant.deadline
             self.released_request = 0

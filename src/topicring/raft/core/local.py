@@ -85,6 +85,7 @@ class LocalState:
         self.trim_index = 0
         self.retention_bytes = 16 << 20  # Of applied entries in memory. The driver sets it.
         self.read_rate = 0.0
+        self.read_at = -math.inf  # When a read last needed entries or commits from the leader.
         # As in the newest append that this member has received or sent.
         self.highest_deadline = math.inf
         self.voter_time = 0.0
@@ -124,6 +125,13 @@ class LocalState:
         self.heartbeat_interval = (
             timing.low_latency_heartbeat_interval if is_low_latency else timing.heartbeat_interval
         )
+        if self.lease.is_deferred:
+            self.heartbeat_interval += timing.standby_interval
+
+    def set_deferred(self, is_deferred: bool, now: float) -> None:
+        if is_deferred is not self.lease.is_deferred:
+            self.lease.set_deferred(is_deferred, now)
+            self.set_low_latency(self.is_low_latency)
 
     def get_voter_ids(self) -> list[MemberId]:
         return self.log.configuration.get_voter_ids()
@@ -185,6 +193,8 @@ class LocalState:
     def get_election_delay(self, now: float) -> float:
         """Return the seconds to add to the election timeout."""
         allowance = self._allowance.get_value(now)
+        if self.lease.is_deferred:
+            return allowance + self.heartbeat_interval
         if self.impairment or self.reported_impairment or self.is_host_suspected:
             return allowance + 2 * self.timing.election_timeout  # Any healthy voter goes first.
         if self.peer.avoids_voting:

@@ -314,6 +314,7 @@ class Node:
         local = self.local
         if now >= self._get_election_deadline(now):
             local.leader_id = None
+            local.set_deferred(False, now)
             self._reset_election_timer(now)
             # A slow fsync of a vote must not make this member interrupt that election.
             if self._can_campaign(now) and local.is_hard_state_synced:
@@ -359,4 +360,5 @@ class Node:
             self.local.leader_heard_at = now  # It has confirmed its own rounds until now.
             self._reset_election_timer(now)
         self.local.leader_id = None
+        self.local.set_deferred(False, now)
         self._campaign = None

@@ -65,6 +65,8 @@ class AppendStream(msgspec.Struct, gc=False):
     rewind_round: int = 0  # Rejections of rounds up to this one are obsolete.
     bulk_index: int = 0  # The last index that was sent on the bulk connection.
     sent_commit_index: int = 0
+    due_index: int = 0  # A deferred member does not have to wait for the entries up to it.
+    due_time: float = -math.inf  # When it could first have replied to those entries.
     timed_index: int = 0  # If not 0, its delivery will resize the window.
     timed_since: float = 0.0
     timed_bytes: int = 0  # In flight just after it was sent.
@@ -73,16 +75,18 @@ class AppendStream(msgspec.Struct, gc=False):
 class Progress:
     __slots__ = (
         "appended_index", "can_hold_lease", "clock", "confirmed_request", "earlier_synced_index",
-        "grant", "heard_at", "heartbeat_round", "heartbeat_time", "incarnation",
-        "incarnation_round", "is_closed", "is_urgent", "last_request", "lease", "leased_request",
-        "max_clock_offset", "member", "min_clock_offset", "monitor", "needs_heartbeat",
-        "pending_requests", "read_rate", "round", "selected_index", "sequence", "stream",
-        "sync_index", "synced_at", "synced_index", "window",
+        "grant", "has_readers", "heard_at", "heartbeat_round", "heartbeat_time", "incarnation",
+        "incarnation_round", "is_closed", "is_deferred", "is_standby", "is_urgent", "last_request",
+        "lease", "leased_request", "max_clock_offset", "member", "min_clock_offset", "monitor",
+        "needs_heartbeat", "pending_requests", "read_rate", "round", "selected_index", "sequence",
+        "standby_deadline", "stream", "sync_index", "synced_at", "synced_index", "window",
     )  # fmt: skip
 
     def __init__(self, member: Member, next_index: int, lease: LeaseBound, now: float) -> None:
         self.member = member
         self.can_hold_lease = False
+        self.is_standby = self.is_deferred = self.has_readers = False  # See standby.py.
+        self.standby_deadline = math.inf  # Of a deferred member's next heartbeat.
         self.heard_at = now
         self.read_rate = 0.0
         self.lease = lease
@@ -146,6 +150,7 @@ class Progress:
             self.monitor.record_round_trip(now - self.heartbeat_time, now)
         self.round = status.round
         self.is_urgent = status.is_urgent
+        self.has_readers = status.has_readers
         self.read_rate = status.read_rate
         self.monitor.reported_impairment = status.reported_impairment
         self.monitor.is_lagging = status.is_lagging

@@ -180,6 +180,7 @@ class AppendSender:
             previous_digest=batch.previous_digest,
             max_clock_offset=follower.max_clock_offset,
             min_clock_offset=follower.min_clock_offset,
+            is_deferred=follower.is_deferred,
         )
         # If this append is lost, the next status sets them again.
         follower.min_clock_offset = follower.max_clock_offset = None

@@ -31,6 +31,8 @@ class Timing:
     selected_sync_timeout: float = 0.01
     # How long a member defers its fsync, if no write waits for its disk.
     deferred_sync_delay: float = 5.0
+    # Between the appends to a standby member (standby.py), up to one heartbeat interval more.
+    standby_interval: float = 4.0
 
     def __post_init__(self) -> None:
         if self.lease_duration > self.max_lease_duration:

@@ -22,6 +22,9 @@ class GroupTracker:
         member = local.get_own_voter() or Member(local.id, local.peer, is_voter=False)
         self.own = Progress(member, 0, LeaseBound(), now)
         self.followers: dict[MemberId, Progress] = {}
+        # A partition of `followers`, by `is_deferred`.
+        self.active: dict[MemberId, Progress] = {}
+        self.deferred: dict[MemberId, Progress] = {}
         self.voters: list[Progress] = []  # Those that count in any set of the latest configuration.
         self._voter_sets: list[tuple[list[Progress], int]] = []  # Each with its number of slots.
         # Until a recovery entry has committed, all of these form the only quorum.
@@ -55,7 +58,13 @@ class GroupTracker:
         ]
         tracked.pop(self._local.id, None)
         self.followers = tracked
+        self.partition_followers()
         return removed
+
+    def partition_followers(self) -> None:
+        self.active, self.deferred = {}, {}
+        for member_id, follower in self.followers.items():
+            (self.deferred if follower.is_deferred else self.active)[member_id] = follower
 
     def get_majority_index(self) -> int:
         if self.electors:

@@ -116,7 +116,7 @@ class EntryPuller:
         call = asyncio.ensure_future(fetcher.fetch_part(FETCH_ENTRIES, request))
         try:
             while is_needed() and not call.done():
-                await asyncio.wait([call], timeout=local.heartbeat_interval)
+                await asyncio.wait([call], timeout=local.timing.heartbeat_interval)
             batch = call.result() if call.done() else None
         except TopicringError as error:
             # A copy is far more costly than another attempt.
@@ -129,7 +129,7 @@ class EntryPuller:
         if batch is None or not is_needed():
             return not is_needed()
         if not (batch.entries and self._can_act()):
-            await asyncio.sleep(local.heartbeat_interval)
+            await asyncio.sleep(local.timing.heartbeat_interval)
             return True
         if not follower.append_committed_entries(index, batch.previous_term, batch.entries):
             return False

@@ -34,6 +34,8 @@ class MemberHealth:
     reported_impairment: Impairment | None = None
     is_lagging: bool = False
     has_closed: bool = False  # It announced its stop, and did not just fall silent.
+    is_standby: bool = False
+    is_ready_for_reads: bool = False  # Healthy, not standby, and leased if its group has leases.
 
 
 class ReplicatedLog(Driver):
@@ -239,9 +241,25 @@ class ReplicatedLog(Driver):
         return 0.0 if self._node.leader is None else self._node.leader.health.get_own_delay()
 
     def get_leader_silence(self) -> float:
+        """On a standby member, the time for which its leader may defer it does not count."""
         if self._node.leader is not None:
             return 0.0
-        return self._runtime.get_time() - self._local.leader_heard_at
+        silence = self._runtime.get_time() - self._local.leader_heard_at
+        return max(0.0, silence - self.is_standby * self._local.timing.standby_interval)
+
+    @property
+    def is_standby(self) -> bool:
+        """Whether the leader defers the writes to this member, so that a read must fetch them."""
+        return self._local.lease.is_deferred
+
+    def set_standby_members(self, member_ids: Iterable[MemberId]) -> None:
+        """On the leader, choose the learners that get no leases, and get writes in batches.
+
+        The set lasts for this term. Voters and members of protocol 6 in it are ignored.
+        """
+        leader = self._node.leader
+        if leader is not None and leader.set_standby_members(member_ids, self._runtime.get_time()):
+            self._schedule_flush()
 
     async def wait_while_following(self) -> None:
         """Return once this member leads or knows no leader. It saves a follower periodic timers."""
@@ -258,9 +276,10 @@ class ReplicatedLog(Driver):
             return MemberHealth(math.inf, Impairment.CATCHING_UP, peer)
         now, monitor = self._runtime.get_time(), progress.monitor
         is_own = member_id == self._local.id
+        impairment = leader.health.get_impairment(progress, now)
         return MemberHealth(
             silence=0.0 if is_own else now - progress.heard_at,
-            impairment=leader.health.get_impairment(progress, now),
+            impairment=impairment,
             peer=peer,
             read_rate=self._local.read_rate if is_own else progress.read_rate,
             needs_snapshot=not is_own
@@ -272,6 +291,10 @@ class ReplicatedLog(Driver):
             reported_impairment=monitor.reported_impairment,
             is_lagging=monitor.is_lagging,
             has_closed=progress.is_closed,
+            is_standby=progress.is_standby,
+            is_ready_for_reads=impairment is None
+            and leader.tracker.is_reachable(progress, now)
+            and leader.grants.is_ready_for_reads(progress, now),
         )
 
     def count_unreplicated_bytes(self, index: int) -> int:
@@ -288,6 +311,7 @@ class ReplicatedLog(Driver):
         now, tracker = self._runtime.get_time(), leader.tracker
         return any(
             follower.appended_index < self._log.commit_index
+            and not follower.is_standby
             and leader.health.get_impairment(follower, now) is not None
             and tracker.is_reachable(follower, now)
             and not leader.needs_snapshot(follower)
@@ -435,13 +459,16 @@ class ReplicatedLog(Driver):
 
     def poll_voters(self) -> asyncio.Future[None]:
         """Like `confirm_read`, but in one round trip to a voter majority, and with no leader."""
-        if not self._check_id(self._runtime.get_time()):
+        now = self._runtime.get_time()
+        if not self._check_id(now):
             raise UnavailableError(UNCONFIRMED_ID)
         if self._node.follower.needs_snapshot:
             raise UnavailableError("the replica waits for a snapshot")
         self.detect_stall()
         if self._local.is_suspended:
             raise UnavailableError("the replica was stopped, and may have missed a recovery")
+        if self._node.follower.record_read(now):
+            self._schedule_flush()
         return self._poller.request_poll()
 
     def request_commit_index(self) -> None:

@@ -164,10 +164,14 @@ class SnapshotSource:
                 self._runtime.rng.random(),
             )
 
-        members = [progress.member for progress in (leader.tracker.own, *followers)]
         # Without its admission, a new copy could lack entries that its peer had synced on a lost
         # disk. An index that is not yet applied would block a first commit that needs this copy.
         min_index = max(local.log.base_index, self._applier.configuration.index)
+        # A standby member learns of commits late.
+        sources = (
+            f for f in followers if not f.is_deferred or f.stream.sent_commit_index >= min_index
+        )
+        members = [progress.member for progress in (leader.tracker.own, *sources)]
         return SourceReply(min(members, key=rank_source), local.term, min_index, size)
 
     async def serve_part(self, request: TransferPartRequest) -> TransferPart:

@@ -12,10 +12,14 @@ from tests.support.raft.fuzzer import (
     RotatingFuzzer,
     SmallSnapshotFuzzer,
     SnapshotFuzzer,
+    StandbyClockFuzzer,
+    StandbyFuzzer,
     StreamFuzzer,
     run_seeds,
 )
 from topicring.raft.core import clocks, rules
+from topicring.raft.core.progress import LeaseBound
+from topicring.raft.core.standby import StandbySchedule
 from topicring.raft.core.voter_clocks import VoterClocks
 
 
@@ -69,6 +73,25 @@ def test_faulty_clocks_cause_no_stale_lease():
 def test_random_faults_during_a_stream_of_routine_writes_keep_the_invariants():
     counters = run_live_seeds(range(1, 20, 2), StreamFuzzer)  # Odd seeds have 5 voters.
     assert counters["fast_path_appends"] > 3 * counters["commits"] > 3000
+
+
+@pytest.mark.parametrize("fuzzer_class", [StandbyFuzzer, StandbyClockFuzzer])
+def test_standby_members_cause_no_stale_read(fuzzer_class):
+    assert run_live_seeds(range(12), fuzzer_class)["deferred_members"] > 100
+
+
+def test_fuzzer_finds_a_stale_lease_if_commits_pass_a_new_standby_member(monkeypatch):
+    update_members = StandbySchedule.update_members
+
+    def forget_leases(schedule, now):
+        for member_id, follower in schedule._tracker.followers.items():
+            if member_id in schedule.requested_ids and not follower.member.is_voter:
+                follower.lease = LeaseBound()
+        return update_members(schedule, now)
+
+    monkeypatch.setattr(StandbySchedule, "update_members", forget_leases)
+    with pytest.raises(AssertionError, match="stale lease"):
+        run_seeds(range(12), StandbyFuzzer)
 
 
 def test_group_is_safe_while_a_voter_resumes_from_memory_snapshots():
