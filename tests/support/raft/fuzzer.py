@@ -678,6 +678,16 @@ class StandbyFuzzer(StreamFuzzer):
         for server in self._sample_leaders():
             self.group.counters["deferred_members"] += len(server.node.leader.tracker.deferred)
             server.set_standby_members(*self._standby_ids)
+            if self._rng.random() < 0.1:
+                self._write_past_learner(server)
+
+    def _write_past_learner(self, leader):
+        """The learner may have a lease that its leader has just stopped renewing."""
+        for server in self._sample_servers(lambda s: s.has_lease and not s.local.get_own_voter()):
+            self.group.blocked_links.add((leader.id, server.id))
+            leader.set_standby_members(server.member_id, *self._standby_ids)
+            with contextlib.suppress(UnavailableError):
+                leader.propose(is_routine=True)
 
     def _do_poll(self):
         super()._do_poll()
