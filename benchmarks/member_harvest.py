@@ -174,7 +174,6 @@ class Member:
         self.schedule = CheckpointSchedule("peer", disk, self.applier)
         self.written_bytes = collections.Counter()
         has_role = "is_standby" in inspect.signature(Compactor).parameters
-        self.is_standby = has_role and not options.searches
         self.compactor = Compactor(
             self.runtime,
             lambda: self.table,
@@ -182,7 +181,7 @@ class Member:
             self.save_checkpoint,
             self.is_serving_queries,
             lambda: self.search_count,
-            **({"is_standby": lambda: self.is_standby} if has_role else {}),
+            **({"is_standby": lambda: not options.searches} if has_role else {}),
         )
 
     def is_serving_queries(self):
@@ -191,7 +190,7 @@ class Member:
     def record_command(self, command):
         self.compactor.record_command(command)
         is_batch = getattr(command, "row_count", 0) > 1
-        if is_batch and self.is_serving_queries() and not self.is_standby:
+        if is_batch and self.is_serving_queries():
             self.table.is_searched = True
 
     @contextlib.contextmanager

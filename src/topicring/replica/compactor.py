@@ -28,8 +28,8 @@ logger = logging.getLogger(__name__)
 MAX_IDLE_ROWS = 128
 MAX_STEADY_ROWS = 2_048  # Above it, fewer segments save the searches less than their merges cost.
 MAX_UNLOADED_ROWS = 512  # Without queries: a large ring's load gives each range few rows a second.
-# The merge after a load may copy the whole table. Each member delays it by up to this many seconds
-# at random, so that the members of a group, and the peers of a host, need that memory in turn.
+# The merge after a load, or after standby, may copy the whole table. Each member delays it by up to
+# this many seconds at random, so that the peers of a host need that memory in turn.
 MAX_BULK_EXTENSION = 16.0
 # Fewer written rows than this wait for the next periodic check.
 ROWS_PER_CHECK = 1024
@@ -62,6 +62,7 @@ class Compactor:
         is_serving_queries: Callable[[], bool],
         count_searches: Callable[[], int] = lambda: 0,
         has_spare_space: Callable[[], bool] = lambda: True,
+        is_standby: Callable[[], bool] = lambda: False,
     ) -> None:
         self._runtime = runtime
         self._get_table = get_table  # A snapshot replaces the table.
@@ -70,6 +71,7 @@ class Compactor:
         self._is_serving_queries = is_serving_queries
         self._count_searches = count_searches
         self._has_spare_space = has_spare_space
+        self._is_standby = is_standby
         self._quiet_time = -math.inf  # After an abandoned build, the range is not quiet until then.
         self._tasks = TaskSet(is_critical=False)
         self._is_running = False
@@ -83,7 +85,8 @@ class Compactor:
         self._bulk_end_time = -math.inf
         self._unchecked_count = 0
         self._replaced_bytes = 0
-        self._is_compact = False  # No merge is due until the next command.
+        # Under this policy, no job is due until the next command.
+        self._finished_policy: MergePolicy | None = None
 
     @property
     def has_bulk_writes(self) -> bool:
@@ -93,7 +96,7 @@ class Compactor:
         await self._tasks.close()
 
     def record_command(self, command: DecodedCommand) -> None:
-        self._is_compact = False
+        self._finished_policy = None
         row_count = command.row_count if isinstance(command, Write) else _count_rows(command)
         self._written_count += row_count
         self._unchecked_count += row_count
@@ -115,12 +118,12 @@ class Compactor:
         elif policy is IDLE_POLICY and table.has_unpersisted_index():
             self._is_running = True
             self._tasks.spawn(self._run_job(self._persist_indexes))
-        is_idle = policy is IDLE_POLICY and not self._is_running
-        self._is_compact = is_idle and not table.find_unindexed_segment(must_be_large=True)
+        awaits_index = policy is IDLE_POLICY and table.find_unindexed_segment(must_be_large=True)
+        self._finished_policy = None if self._is_running or awaits_index else policy
 
     def resume_merges(self) -> None:
         """Call after a repair: a merge that met the damage may succeed now."""
-        self._is_paused = self._is_compact = False
+        self._is_paused, self._finished_policy = False, None
         self.check_table()
 
     def check_idle_table(self) -> None:
@@ -128,18 +131,21 @@ class Compactor:
         max_rows = MAX_STEADY_ROWS if self._is_serving_queries() else MAX_UNLOADED_ROWS
         is_bulk = self._written_count > max_rows
         self._bulk_check_count = self._bulk_check_count + 1 if is_bulk else 0
-        if is_bulk:
+        if is_bulk or self._is_standby():
             extension = self._runtime.rng.uniform(0, MAX_BULK_EXTENSION)
             self._bulk_end_time = self._runtime.get_time() + extension
         self._previous_written_count, self._written_count = self._written_count, 0
         if (table := self._get_table()).is_filtered:
             self._filter_time = self._runtime.get_time()
-            self._is_compact = table.is_filtered = False
-        if not self._is_compact and self._runtime.get_time() >= self._retry_time:
+            self._finished_policy, table.is_filtered = None, False
+        is_finished = self._finished_policy is self._choose_policy()
+        if not is_finished and self._runtime.get_time() >= self._retry_time:
             self._is_paused = False
             self.check_table()
 
     def _choose_policy(self) -> MergePolicy:
+        if self._is_standby():  # No search would gain from fewer segments.
+            return LOAD_POLICY
         row_count = max(self._written_count, self._previous_written_count)
         is_extended = self._runtime.get_time() < self._bulk_end_time
         if row_count <= MAX_IDLE_ROWS and not is_extended:

@@ -14,7 +14,7 @@ from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.protocol.commands import Write
-from topicring.replica.compactor import FILTER_MEMORY, Compactor
+from topicring.replica.compactor import FILTER_MEMORY, MAX_BULK_EXTENSION, Compactor
 from topicring.storage.errors import CorruptDataError, DiskFullError
 from topicring.storage.files import MemoryFileStore
 
@@ -161,3 +161,14 @@ async def test_merge_builds_an_index_only_after_a_recent_filter():
         [segment] = table._segments
         assert (segment.live_count, bool(segment.field_index)) == (len(segment.states), has_index)
         runtime.now += 0.6 * FILTER_MEMORY
+
+
+async def test_standby_member_merges_for_searches_only_once_it_serves_them():
+    table, runtime, is_standby = build_table(3), FailingRuntime(), mock.Mock(return_value=True)
+    arguments = MemoryFileStore(), None, lambda: True
+    compactor = Compactor(runtime, lambda: table, *arguments, is_standby=is_standby)
+    for is_standby.return_value, segment_count in ((True, 3), (True, 3), (True, 3), (False, 1)):
+        runtime.now += MAX_BULK_EXTENSION
+        compactor.check_idle_table()
+        await run_tasks()
+        assert len(table._segments) == segment_count
