@@ -69,13 +69,16 @@ class CheckpointSchedule:
         )
 
     def _compute_max_replay_cost(self, is_early: bool) -> float:
-        """The files that the state no longer uses count like entries: both would be freed."""
+        """The space that a checkpoint would free in files counts like that of entries.
+
+        A merge that frees nothing calls for none: the members of a host would write together.
+        """
         machine = self._applier.machine
         stored_bytes = machine.estimate_size().snapshot_bytes
         used_refs = {file.ref for file in machine.list_files()}
         refs = {file.ref for file in self._disk.list_files()}
         obsolete_bytes = sum(ref.byte_count for ref in refs - used_refs)
-        new_bytes = estimate_unpersisted_bytes(machine)
+        freed_bytes = obsolete_bytes - estimate_unpersisted_bytes(machine)
         cost = max(_COST_SHARE * stored_bytes, MIN_CHECKPOINT_COST)
         cost = min(cost * _EARLY_COST_FACTOR if is_early else cost, _MAX_CHECKPOINT_COST)
-        return min(self.factor * cost, self._min_freed_bytes + new_bytes) - obsolete_bytes
+        return min(self.factor * cost - max(freed_bytes, 0), self._min_freed_bytes - freed_bytes)

@@ -5,6 +5,7 @@ from unittest import mock
 import pytest
 
 from tests.support.raft.cluster import ListMachine, run_in_simulation
+from topicring.protocol.state_size import StateSize
 from topicring.raft.driver import checkpoints, transfer
 from topicring.raft.driver.transfer import MAX_TRANSFERS
 
@@ -46,6 +47,16 @@ async def test_checkpoint_soon_after_the_last_waits_for_more_entries(cluster):
         assert count_unsaved_entries() >= 14
         await asyncio.sleep(200)
         assert count_unsaved_entries() == 0
+
+
+@pytest.mark.parametrize(("merged_mib", "is_due"), [(40, False), (5, True)])
+def test_merge_calls_for_a_checkpoint_only_if_that_frees_space(merged_mib, is_due):
+    disk, applier = mock.Mock(), mock.Mock(replay_cost=0, applied_index=1)
+    disk.list_files.return_value = [mock.Mock(ref=mock.Mock(byte_count=40 << 20))]
+    applier.count_unapplied_bytes.return_value = 0
+    applier.machine.list_files.return_value = []
+    applier.machine.estimate_size.return_value = StateSize(merged_mib << 20, merged_mib << 20)
+    assert checkpoints.CheckpointSchedule("p1", disk, applier).is_due(0.0) == is_due
 
 
 @run_in_simulation
