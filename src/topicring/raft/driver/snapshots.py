@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 _LEADER_CHECK_PERIOD = 0.1
 _SCRUB_PERIOD = 60.0
 # A scrub reads the larger of this and the share that completes a pass in 6 hours.
-_MIN_SCRUB_BYTES = 8 << 20
+_MIN_SCRUB_BYTES = 2 << 20
 _SCRUB_SHARE = _SCRUB_PERIOD / (6 * 3600)
 # A start begins a new pass. This one takes 30 minutes, so that frequent restarts hide no file.
 _FIRST_PASS_SCRUB_COUNT = 30
