@@ -43,10 +43,11 @@ def tune_allocator() -> None:
         return
     # By default each thread retains its own arena, and both thresholds rise with the largest
     # freed block, so the temporary arrays of a bulk load are never returned to the kernel.
-    # These thresholds are above the size of a message, whose buffers then cause no page faults.
+    # These thresholds are above the size of most messages, whose buffers then cause no page faults.
+    # With 8 and 16 MiB, the free blocks of merges took 10 MiB more during a load.
     _LIBC.mallopt(_M_ARENA_MAX, 1)
-    _LIBC.mallopt(_M_MMAP_THRESHOLD, 8 << 20)
-    _LIBC.mallopt(_M_TRIM_THRESHOLD, 16 << 20)
+    _LIBC.mallopt(_M_MMAP_THRESHOLD, 17 << 16)
+    _LIBC.mallopt(_M_TRIM_THRESHOLD, 4 << 20)
     _LIBC.malloc_trim(0)
 
 
