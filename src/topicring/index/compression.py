@@ -12,7 +12,7 @@ from topicring.index.spans import Offsets, Spans
 from topicring.model.errors import TopicringError
 
 DICTIONARY_BYTES = 32 << 10  # 112 KiB compressed no better.
-# Of a table's cold payloads. Fewer take little space, and its queries then decompress nothing.
+# Of a segment's cold payloads. From this size, a build without the range's dictionary trains one.
 MIN_COMPRESSED_BYTES = 16 << 20
 SAMPLE_BYTES = 4 << 20
 _LEVEL = 1

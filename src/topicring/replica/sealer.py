@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.building import choose_dictionary
-from topicring.index.compression import MIN_COMPRESSED_BYTES
 from topicring.index.sealing import has_valid_lengths, seal_batch
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import TopicringError
@@ -23,6 +22,8 @@ from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
 
 MIN_SEALED_BYTES = 4096  # Fewer rows cost the members less than the leader's cold code would.
+# Of the table's long payloads. A later first dictionary would have every member compress them.
+MIN_DICTIONARY_BYTES = 2 << 20
 _SAMPLE_ROWS = 16_384
 _COMMIT_TIMEOUT = 10.0
 
@@ -69,7 +70,7 @@ class Sealer:
 
     def _check_dictionary(self) -> None:
         table = self._machine.state.table
-        self._bytes_until_check = MIN_COMPRESSED_BYTES - table.count_cold_payload_bytes()
+        self._bytes_until_check = MIN_DICTIONARY_BYTES - table.count_cold_payload_bytes()
         if self._bytes_until_check <= 0:
             self._bytes_until_check, self._is_choosing = table.estimate_sizes().encoded_bytes, True
             self._tasks.spawn(self._change_dictionary())

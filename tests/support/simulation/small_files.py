@@ -21,7 +21,7 @@ def use_small_files():
         mock.patch.multiple(field_index, MIN_INDEXED_ROWS=16, MIN_LARGE_BYTES=15_000),
         mock.patch.object(view, "MIN_INDEXED_ROWS", 16),
         mock.patch.multiple(record_run, MAX_PART_COUNT=16, MAX_ROW_COUNT=200),
-        mock.patch.multiple(sealer, MIN_COMPRESSED_BYTES=20_000, MIN_SEALED_BYTES=300),
+        mock.patch.multiple(sealer, MIN_DICTIONARY_BYTES=20_000, MIN_SEALED_BYTES=300),
         mock.patch.object(row_hash, "MAX_PAGE_ROWS", 100),
         mock.patch.multiple(checkpoints, MIN_CHECKPOINT_COST=48 << 10, _EARLY_COST_FACTOR=1),
         mock.patch.object(download, "_MIN_RESUMED_BYTES", 32 << 10),
