@@ -298,7 +298,7 @@ async def run_member(options, directory):
                 flush=True,
             )
             if start_time:
-                totals.update(member.costs, **{"MiB": written_bytes / 2**20})
+                totals.update(member.costs, MiB=written_bytes / 2**20)
             start_time, start_bytes = member.runtime.now, start_bytes + written_bytes
             member.costs, member.longest_step, samples = collections.Counter(), 0, []
     duration, written_mib = 60 * options.minutes, totals.pop("MiB")
