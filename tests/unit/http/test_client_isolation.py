@@ -127,8 +127,7 @@ async def count_batch_iterations(verifier, small_batch_count):
     return iteration_count
 
 
-@mark_open_bug("10.227: the slices of all clients' batches wait for one FIFO lock")
 @run_in_virtual_time
 async def test_batch_takes_turns_with_another_publishers_small_batches(verifier):
     few, many = [await count_batch_iterations(verifier, count) for count in (1, 100)]
-    assert many <= 3 * few, "open bug"
+    assert many <= 3 * few

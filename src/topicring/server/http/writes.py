@@ -4,6 +4,7 @@ import asyncio
 import functools
 import reprlib
 from collections.abc import Sequence
+from weakref import WeakValueDictionary
 
 import msgspec
 
@@ -85,6 +86,7 @@ class WriteHandlers:
         self._coordinator = coordinator
         self._metrics = metrics
         self._slice_lock = asyncio.Lock()
+        self._client_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     def list_operations(self) -> list[Operation]:
         return [
@@ -181,14 +183,14 @@ class WriteHandlers:
             if not request.descriptors:
                 return Response(encode_json(api.BatchResponse([])))
             slices.append(self._build_batch(call, request.descriptors, first_index))
-            await self._yield_to_loop()
+            await self._yield_to_loop(call)
         join = functools.partial(DescriptorBatch.concatenate, slices, self._manifest.dimensions)
         # A large `bytes.join` releases the GIL. A worker could be busy with a merge for seconds.
         is_large = call.body_bytes > _MAX_INLINE_JOIN_BYTES
         batch = await call.runtime.run_disk_read(join) if is_large else join()
         slices.clear()
         outcomes = await self._register_rows(call, batch)
-        return await self._report_outcomes(batch.key_data, outcomes, is_deletion=False)
+        return await self._report_outcomes(call, batch.key_data, outcomes, is_deletion=False)
 
     async def _delete_descriptor(self, call: RoutedRequest) -> Response:
         """Delete a descriptor."""
@@ -201,7 +203,7 @@ class WriteHandlers:
         """Delete up to 10,000 descriptors. Not atomic."""
         keys = await self._decode_keys(call)
         outcomes = await self._delete_keys(call, keys) if keys else []
-        return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=True)
+        return await self._report_outcomes(call, b"".join(keys), outcomes, is_deletion=True)
 
     async def _delete_source(self, call: RoutedRequest) -> Response:
         """Delete a publisher's descriptors of one source. Not atomic."""
@@ -221,7 +223,7 @@ class WriteHandlers:
         outcomes, missing = await self._coordinator.delete_source(
             selector, _build_scoped_id(call), call.get_timeout(), call.is_abandoned, call.token
         )
-        batch = await self._report_outcomes(b"".join(outcomes), [*outcomes.values()], True)
+        batch = await self._report_outcomes(call, b"".join(outcomes), [*outcomes.values()], True)
         is_partial = bool(missing) or batch.status == 207
         fields = {"partial": is_partial, "missing_ranges": list(map(describe_interval, missing))}
         body = b"%b,%b" % (batch.body[:-1], encode_json(fields)[1:])
@@ -237,10 +239,10 @@ class WriteHandlers:
                 ]
                 vectors, sources = [item.vector for item in items], [item.source for item in items]
                 keys.append(build_batch(self._manifest, publishers, vectors, sources).key_data)
-            await self._yield_to_loop()
+            await self._yield_to_loop(call)
         key_data = b"".join(keys)
         outcomes = [RowOutcome.APPLIED] * (len(key_data) // KEY_BYTES)
-        return await self._report_outcomes(key_data, outcomes, is_deletion=False)
+        return await self._report_outcomes(call, key_data, outcomes, is_deletion=False)
 
     async def _cancel_request(self, call: RoutedRequest) -> Response:
         """Keep the write with this Idempotency-Key from changing these descriptors from now on."""
@@ -255,7 +257,7 @@ class WriteHandlers:
             outcomes = await self._coordinator.cancel_request(
                 keys, _build_scoped_id(call), timeout, call.token
             )
-        return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=False)
+        return await self._report_outcomes(call, b"".join(keys), outcomes, is_deletion=False)
 
     async def _register_rows(self, call: RoutedRequest, batch: DescriptorBatch) -> list[RowResult]:
         refund_rows = None
@@ -288,12 +290,13 @@ class WriteHandlers:
         for first_index, request in _BATCH_DELETE_DECODER.decode_slices(call.body):
             for index, text in enumerate(request.ids, first_index):
                 keys.append(parse_id(text, f"ids[{index}]"))
-            await self._yield_to_loop()
+            await self._yield_to_loop(call)
         return keys
 
-    async def _yield_to_loop(self) -> None:
-        """With the lock, a loop iteration runs one slice however many batches are in progress."""
-        async with self._slice_lock:
+    async def _yield_to_loop(self, call: RoutedRequest) -> None:
+        """A loop iteration runs one slice of all batches in progress, and clients take turns."""
+        client_lock = self._client_locks.setdefault(call.client, asyncio.Lock())
+        async with client_lock, self._slice_lock:
             await self._coordinator.admission.yield_to_queries()
 
     def _build_batch(
@@ -339,7 +342,11 @@ class WriteHandlers:
         return [forbidden if outcome == RowOutcome.FORBIDDEN else outcome for outcome in outcomes]
 
     async def _report_outcomes(
-        self, keys: bytes, outcomes: Sequence[CancellationResult], is_deletion: bool
+        self,
+        call: RoutedRequest,
+        keys: bytes,
+        outcomes: Sequence[CancellationResult],
+        is_deletion: bool,
     ) -> Response:
         chunks = []
         status, is_overloaded = 200, False
@@ -359,7 +366,7 @@ class WriteHandlers:
                     deleted = outcome == RowOutcome.APPLIED if is_deletion else None
                     results.append(api.BatchResult(descriptor_id, deleted))
             chunks.append(encode_json(results)[1:-1])
-            await self._yield_to_loop()
+            await self._yield_to_loop(call)
         response = Response(b'{"results":[%b]}' % b",".join(chunks), status)
         if not is_overloaded:
             return response
