@@ -28,6 +28,7 @@ from topicring.replica.handoff.transitions import apply_source_step, apply_targe
 from topicring.replica.state.captured_writes import CapturedWrites
 from topicring.replica.state.deletions import RecentDeletions, find_affected_names
 from topicring.replica.state.pending import PendingCommands
+from topicring.replica.state.pending_keys import PendingKeyIndex
 from topicring.replica.state.range_state import RangeState
 from topicring.replica.state.snapshot import RangeCapture, open_state
 from topicring.replica.state.takeover import apply_takeover
@@ -44,6 +45,7 @@ class RangeMachine:
         # Appended but unapplied, by log index. Any of them may already be acknowledged.
         self.pending: dict[int, DecodedCommand] = {}
         self.pending_commands: PendingCommands | None = None  # Cached by `list_pending`.
+        self.pending_keys = PendingKeyIndex(self.pending)
         # Applied writes that may be on fewer than 3 disks, by log index. None stands for writes
         # with unknown rows, as in a snapshot. Those that have since reached 3 are removed lazily.
         self.unacknowledged: dict[int, Write | None] = {}
@@ -78,6 +80,7 @@ class RangeMachine:
     def discard_entries(self, first_index: int) -> None:
         while self.pending and next(reversed(self.pending)) >= first_index:
             self.pending.popitem()
+            self.pending_keys.clear()
             self.pending_commands = None
 
     def list_pending(self) -> PendingCommands:
@@ -94,6 +97,7 @@ class RangeMachine:
             return None
         command, self.pending_commands = self.pending.pop(entry.index), None
         if isinstance(command, Write):
+            self.pending_keys.remove_write(entry.index, command)
             self._track_write(command, entry.index)
         elif isinstance(command, Adopt | Takeover):  # Another log has the changes of the new keys.
             self._change_floor = entry.index
@@ -169,6 +173,7 @@ class RangeMachine:
         self.state = state
         self.shared_segments = {}
         self.pending.clear()
+        self.pending_keys.clear()
         self.pending_commands = None
         self.unacknowledged = {state.last_write_index: None}
         self._change_floor = None

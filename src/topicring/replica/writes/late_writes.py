@@ -20,7 +20,6 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from topicring.curve.interval import KEY_BYTES
 from topicring.index.key_index import hash_keys
 from topicring.model.descriptor import read_publisher
 from topicring.model.errors import RequestExpiredError
@@ -136,13 +135,9 @@ def _find_records(
 ) -> Iterator[KeyRecords]:
     """Like `RequestHistory.find_records`, with the records that the pending writes will add."""
     yield from machine.state.history.find_records(write.keys, after_time_ms, after_index)
-    first_key, last_key = write.keys[:KEY_BYTES], write.keys[-KEY_BYTES:]
     overlapping = (
         (index, other)
-        for index, command in machine.pending.items()
-        if type(command) is Write
-        and command.keys[:KEY_BYTES] <= last_key
-        and first_key <= command.keys[-KEY_BYTES:]
+        for index, command in machine.pending_keys.find_writes(write.keys)
         for other in command.split_requests()
     )
     runs = [RecordRun()]
