@@ -235,7 +235,7 @@ class RowOutcome(enum.IntEnum):
 
 # Bounds the time for which one log entry occupies a connection or the event loop.
 MAX_WRITE_BYTES = 256 << 10
-# A leader beside queries holds a bulk write for up to this long, whatever its `batching_period`.
+# A leader of a large ring holds a bulk write for up to this long, whatever its `batching_period`.
 BULK_BATCHING_PERIOD = 1.0
 MAX_DELETED_KEYS = 1024  # Each takes several cache misses.
 

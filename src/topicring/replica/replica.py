@@ -36,9 +36,8 @@ from topicring.replica.writes.appender import WriteAppender
 from topicring.replica.writes.batching import WriteBatcher
 from topicring.replica.writes.pacing import (
     MIN_PACED_QUERY_RATE,
-    BatchingPolicy,
-    BulkPacer,
     GrowthLimit,
+    compute_pacing_duration,
 )
 from topicring.replica.writes.queue import WriteQueue
 from topicring.replica.writes.record_limits import RecordLimiter
@@ -102,17 +101,14 @@ class Replica:
         self.search_meter = RateMeter(context.runtime.get_time())
         self.growth_limit = GrowthLimit()
         self.record_limiter = RecordLimiter(context.runtime)
-        self.batching_policy = BatchingPolicy(context.runtime, context.endpoint.overload)
-        self.small_batcher = WriteBatcher(context.runtime.get_time, self.log.align_with_heartbeat)
+        self.small_batcher = WriteBatcher(context.runtime.get_time)
         self.bulk_batcher = WriteBatcher(context.runtime.get_time, self.log.align_with_heartbeat)
         self.large_write_lock = asyncio.Lock()  # Admits one in each loop iteration.
         self.write_appender = WriteAppender(self.log, self.machine, self.encode_for_log)
-        pacer = BulkPacer(context.runtime, context.endpoint.overload)
+        self._overload = context.endpoint.overload
         self.relay_admission = WriteAdmission(context.endpoint, context.runtime.get_time)
         self.write_queue = WriteQueue(
-            context.runtime.get_time,
-            self.log.has_lagging_member,
-            lambda cost: pacer.pace_write(cost) if self.is_serving_queries else 0.0,
+            context.runtime.get_time, self.log.has_lagging_member, self._pace_bulk_write
         )
         # The uncommitted writes that this member has appended whole, by request key and row keys.
         self.appended_writes: dict[tuple[bytes, bytes], AppendedWrite] = {}
@@ -249,6 +245,11 @@ class Replica:
                 member for member in log.configuration.members if member.is_absent
             ),
         )
+
+    def _pace_bulk_write(self, cost: int) -> float:
+        if not self.is_serving_queries:
+            return 0.0
+        return compute_pacing_duration(cost, self._overload.sustained_lag)
 
     def _get_acknowledged_index(self) -> int:
         """A group of fewer than 3 members has accepted no write: all its rows are initial ones."""

@@ -41,8 +41,8 @@ async def test_rejected_entry_of_a_partly_omitted_write_is_not_acknowledged(monk
     message = build_deletion(1, ROWS)
     context = mock.Mock(**{"runtime.get_time": float, "endpoint.overload.sustained_lag": 0.0})
     replica = mock.Mock(state=Group().state, appended_writes={})
-    replica.batching_policy.get_small_period, replica.log.configuration.members = float, ()
     replica.small_batcher, replica.write_queue = WriteBatcher(float), WriteQueue(float, bool)
+    replica.bulk_batcher = WriteBatcher(float)
     replica.write_appender.append_write.return_value = asyncio.get_running_loop().create_future()
     replica.write_appender.append_write.return_value.set_result(WriteRejection.EXPIRED)
     replica.machine.captured_writes, replica.log.get_voter_time = None, float

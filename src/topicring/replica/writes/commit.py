@@ -30,21 +30,20 @@ from topicring.replica.replica import AppendedWrite, Replica, wait_for_commit
 from topicring.replica.state.range_state import WriteRejection
 from topicring.replica.writes.batching import FULL_BATCH_BYTES
 from topicring.replica.writes.checks import build_expiry_error, can_merge_write, check_write
-from topicring.replica.writes.pacing import (
-    BULK_BATCHING_PERIOD_PER_PEER,
-    compute_write_cost,
-)
+from topicring.replica.writes.pacing import compute_write_cost
 from topicring.replica.writes.queue import Ticket
 from topicring.replica.writes.relay import RELAYED_TIMEOUT_FRACTION
 
 # A member without a leader holds a write this long. Another member may know one.
 ELECTION_TIMEOUT = 1.0
-# An append of small writes takes along the bulk writes that have been held for this share.
-MIN_PIGGYBACK_SHARE = 0.8
-# All ranges see the same pauses and bursts of bulk requests, so a hold that those end wakes the
-# whole ring at once. Only a load, or a share of this many rows, is worth that.
-# See journal/write-batching.md.
+# A small write waits for the commit of the previous append until that append is this old.
+SMALL_BATCHING_PERIOD = 0.025
+# A bulk request reaches every range, so a larger ring holds it for longer.
+BULK_BATCHING_PERIOD_PER_PEER = 0.001
+# A range's share of a batch is small below this many rows, unless the range is being loaded.
 MIN_EFFICIENT_ROWS = 32
+# An append of small writes takes along the bulk writes that have been held for this share.
+MIN_PIGGYBACK_SHARE = 0.5
 
 
 async def commit_write(
@@ -63,8 +62,8 @@ async def commit_write(
         return DeadlinePassed(wall_time)  # A coordinator that still waits corrects its offset.
     cost, is_bulk = compute_write_cost(write), request.batching_period > 0
     batcher = replica.bulk_batcher if is_bulk else replica.small_batcher
-    period, min_duration = _get_hold_limits(replica, write, is_bulk)
-    hold = batcher.hold_write(cost, min(period, request.timeout / 4), min_duration)
+    period, is_small_share = _get_hold_limits(replica, write, is_bulk)
+    hold = batcher.hold_write(cost, min(period, request.timeout / 4), is_small_share)
     try:
         if hold:
             await hold
@@ -125,18 +124,17 @@ async def _append_in_turn(
             request, write, replica.state, replica.log.get_voter_time()
         )
         appender = replica.write_appender
-        has_waited = was_held or ticket.turn is not None
-        if may_merge := has_waited and can_merge_write(replica, request, write):
+        has_piggyback = not ticket.is_bulk and replica.bulk_batcher.release_if_due(
+            MIN_PIGGYBACK_SHARE
+        )
+        may_have_others = was_held or has_piggyback or ticket.turn is not None
+        if may_merge := may_have_others and can_merge_write(replica, request, write):
             appender.prepare_merge(write, ticket.cost)
         else:
             appender.flush_writes()
         checked = check_write(replica, request, write)
         if checked.command is None:
             return checked.merge_outcomes(b"")
-        if ticket.is_bulk:
-            replica.small_batcher.release_if_due(0.0)
-        else:
-            replica.bulk_batcher.release_if_due(MIN_PIGGYBACK_SHARE)
         is_whole = checked.kept_rows is None
         if may_merge and is_whole and isinstance(checked.command, AttributedWrite):
             result = appender.merge_write(checked.command, write)
@@ -158,16 +156,14 @@ async def _append_in_turn(
     return checked.merge_outcomes(outcomes) if isinstance(outcomes, bytes) else outcomes
 
 
-def _get_hold_limits(replica: Replica, write: Write, is_bulk: bool) -> tuple[float, float]:
-    """Return the `period` and the `min_duration` of a write's hold."""
-    member_count = len(replica.log.configuration.members)
-    period = replica.batching_policy.get_small_period(member_count)
+def _get_hold_limits(replica: Replica, write: Write, is_bulk: bool) -> tuple[float, bool]:
+    """Return the `period` and `is_small_share` of a write's hold."""
     if not is_bulk:
-        return period, 0.0
-    ring_period = BULK_BATCHING_PERIOD_PER_PEER * len(replica.range_map.routes) * member_count
-    period = BULK_BATCHING_PERIOD if replica.is_serving_queries else max(period, ring_period)
-    may_end_early = write.row_count >= MIN_EFFICIENT_ROWS or replica.is_loading
-    return min(period, BULK_BATCHING_PERIOD), 0.0 if may_end_early else ring_period
+        return SMALL_BATCHING_PERIOD, False
+    peer_count = len(replica.range_map.routes) * len(replica.log.configuration.members)
+    period = max(BULK_BATCHING_PERIOD_PER_PEER * peer_count, SMALL_BATCHING_PERIOD)
+    is_small_share = write.row_count < MIN_EFFICIENT_ROWS and not replica.is_loading
+    return min(period, BULK_BATCHING_PERIOD), is_small_share
 
 
 def _get_wall_time(context: ReplicaContext, replica: Replica) -> float:
