@@ -8,28 +8,30 @@ from tests.support.simulation.write_steps import delete_absent_key
 from topicring.protocol.compression import get_decompressed_size
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.replica.replica import Replica
+from topicring.replica.writes import commit
 from topicring.runtime.overload import TARGET_LAG, OverloadMonitor
 from topicring.transport.link import Link
 
 
 @define_script_test(5, 5)
-async def test_sparse_writes_share_appends_only_while_the_leader_lags(controller):
+async def test_only_concurrent_writes_share_appends(controller):
     leader, follower, *_ = controller.get_voters(controller.get_group_ids()[0])
 
     async def send_deletion(delay):
         await asyncio.sleep(delay)
         return await delete_absent_key(controller, leader, may_relay=False)
 
-    async def count_appends():
+    async def count_appends(gap):
         machine = follower.replica.machine
         with mock.patch.object(machine, "track_entries", wraps=machine.track_entries) as tracker:
-            replies = await asyncio.gather(*(send_deletion(0.03 * step) for step in range(1, 41)))
+            replies = await asyncio.gather(*(send_deletion(gap * step) for step in range(1, 41)))
         assert [reply.outcomes for reply in replies] == [bytes([RowOutcome.ABSENT])] * 40
         return tracker.call_count
 
-    assert await count_appends() == 40
+    assert await count_appends(0.03) == 40
     with mock.patch.object(OverloadMonitor, "sustained_lag", TARGET_LAG):
-        assert await count_appends() == 8  # The period is a quarter of the 0.5 s timeout.
+        assert await count_appends(0.03) == 40
+    assert await count_appends(0.0) <= 3
 
 
 def test_large_command_is_compressed():
@@ -61,9 +63,13 @@ async def test_reharvest_beside_queries_takes_an_append_a_heartbeat_and_probes_n
 
     with (
         mock.patch.object(Replica, "is_serving_queries", True),
+        mock.patch.object(commit, "BULK_BATCHING_PERIOD_PER_PEER", 0.1),  # As for 1,000 peers.
         mock.patch.object(machine, "track_entries", wraps=machine.track_entries) as tracker,
         mock.patch.object(Link, "start_probe", record_probe),
     ):
+        # Holds begin once two writes have overlapped.
+        tasks.append(asyncio.create_task(register_batch(controller, entries[0], 15)))
+        tasks.append(asyncio.create_task(register_batch(controller, entries[0], 15)))
         for _ in range(210):
             tasks.append(asyncio.create_task(register_batch(controller, rng.choice(entries), 15)))
             await asyncio.sleep(rng.expovariate(7))
