@@ -38,7 +38,8 @@ The plan was a time in the request that founds the group. Every receiver would a
 A founder that stores the group late starts behind: it catches up, or changes its id if that was over 14.2 s. A recovery founds a group of one voter, which is a quorum whatever its clock says.
 
 **That was undone.** An independent tester rebooted a majority. Its new leader started the clock at its wall time, as any leader without one does, so the other voters were 1.8 billion seconds behind, and lost their ids.
-Starting founders at their own wall times would make a new group depend on synchronized clocks. The founder's time in the request, the original plan, avoids both, and was not built.
+Starting founders at their own wall times would make a new group depend on synchronized clocks. The founder's time in the request, the original plan, avoids both, and was built last.
+It starts at the wall time, so that a later leader without a clock starts near it. It counts from the request's arrival, so founders that store the group seconds apart still agree.
 
 ## Evidence
 
@@ -55,6 +56,6 @@ An ack has 9 more bytes. An append and a status have 1 more, or 9 while the foll
 
 ## What remains
 
-- [Drift during a long partition, and founders that start seconds apart](bugs/bug-10.17-drift-hides-restored-voter.md).
+- [Drift during a long partition](bugs/bug-10.17-drift-hides-restored-voter.md).
 - [A snapshot of a group's only voter](bugs/bug-10.18-snapshot-of-only-voter.md).
 - A leader of 0.6.0 confirms no offset, so its followers adopt its time at once, as that release does. At first they did not, and one fast leader expired all their ids.

@@ -1,18 +1,23 @@
 """An exchange gets one ring, whatever `bootstrap` commands are run."""
 
 import asyncio
+from collections import defaultdict
 from functools import partial
 from unittest import mock
 
 import pytest
 
+from tests.support.simulation.disk_steps import cut_power, start_nodes
+from tests.support.simulation.election_operator import wait_for_election
 from tests.support.simulation.network import SimulatedNetwork
 from tests.support.simulation.run import run_scenario
 from tests.support.simulation.scenario import build_plain_scenario
+from tests.support.simulation.snapshot_steps import get_member_ids
 from topicring.membership import founding
-from topicring.membership.new_groups import OFFER_LIFETIME
+from topicring.membership.new_groups import OFFER_LIFETIME, FoundedGroup
 from topicring.model.errors import ForbiddenError, InvalidRequestError
 from topicring.model.ring import PeerInfo
+from topicring.raft.driver.watermark import decode_watermark
 
 
 async def check_overlapping_commands(exchange, first_nodes, second_nodes):
@@ -133,3 +138,53 @@ def test_founders_that_name_each_other_need_no_answer_from_another_seed():
         await exchange.wait_until(lambda: late_node.is_ready)
 
     run_scenario(build_plain_scenario(), script=run_command)
+
+
+def test_founders_have_one_group_clock_before_their_first_leader():
+    """It shows the age of a memory snapshot from that time, whatever their wall clocks say."""
+    store_replica, clock_errors = FoundedGroup.store_replica, defaultdict(list)
+
+    async def found_and_split(exchange):
+        async def store_and_record(group, context):
+            await asyncio.sleep(context.runtime.rng.uniform(0, 2))
+            stored = await store_replica(group, context)
+            mark = decode_watermark(context.disk.read_watermark())
+            assert mark.group_clock_offset == stored.group_clock_offset is not None
+            group_time = context.runtime.get_time() + stored.group_clock_offset
+            clock_errors[group.request.group_id].append(group_time - exchange.scheduler.now)
+            return stored
+
+        with mock.patch.object(FoundedGroup, "store_replica", store_and_record):
+            founders = await exchange.start_founders(5)
+            founders[1].host.wall_clock_error = 100.0
+            await exchange.run_bootstrap(founders)
+            founders[1].host.synchronize_wall_clock()
+            for _ in range(5):
+                exchange.add_node()
+            await exchange.wait_until_converged()
+
+    run_scenario(build_plain_scenario(), script=found_and_split)
+    assert [len(errors) for errors in clock_errors.values()] == [5, 5]
+    assert all(max(errors) - min(errors) < 0.5 for errors in clock_errors.values())
+
+
+def test_founders_keep_their_ids_if_the_other_three_reboot_and_elect_a_leader():
+    """That leader has no group clock, and starts one at its wall time."""
+
+    async def reboot_majority(exchange):
+        await exchange.bootstrap_ring(5)
+        nodes = list(exchange.nodes.values())
+        rebooted, stopped = nodes[:3], nodes[3:]
+        old_ids = get_member_ids(stopped)
+        for node in nodes:
+            node.kill()
+        cut_power(rebooted)
+        start_nodes(rebooted)
+        await asyncio.sleep(20)
+        await wait_for_election(exchange, rebooted[0])
+        await exchange.wait_until(lambda: all(node.is_ready for node in rebooted))
+        start_nodes(stopped)
+        await exchange.wait_until(lambda: all(node.is_ready for node in nodes))
+        assert get_member_ids(stopped) == old_ids
+
+    run_scenario(build_plain_scenario(), script=reboot_majority)

@@ -22,9 +22,11 @@ from topicring.model.ring import (
     generate_replacing_ring_id,
 )
 from topicring.model.slots import assign_slots
+from topicring.model.versions import PROTOCOL_VERSION_7
 from topicring.protocol.membership_messages import (
     CREATE_FILLED_GROUP,
     CREATE_GROUP,
+    CREATE_TIMED_GROUP,
     OFFER_MEMBERSHIP,
     RESERVE_FOUNDER,
     FoundRequest,
@@ -138,7 +140,7 @@ async def bootstrap_ring(
         endpoint.add_replaced_ring_ids(replaced_ring_ids)
         await gather_results(*map(identify_peer, addresses))  # Each hello carries them.
     request = FoundRequest(ring_id, group_id, assign_slots(members), None)
-    await _retry_after_timeouts(runtime, lambda: create_group(endpoint, request))
+    await _retry_after_timeouts(runtime, lambda: create_group(runtime, endpoint, request))
     return ring_id
 
 
@@ -211,17 +213,29 @@ async def request_offer(
     )
 
 
-async def create_group(endpoint: Endpoint, request: FoundRequest, has_rows: bool = False) -> None:
-    """Return once every member has stored the new group."""
+async def create_group(
+    runtime: Runtime, endpoint: Endpoint, request: FoundRequest, has_rows: bool = False
+) -> None:
+    """Return once every member has stored the new group.
+
+    Its group clock starts here, so it shows the age of a memory snapshot from before the first
+    leader. It starts at the wall time, as does that of a leader whose electors have all rebooted.
+    """
     names = [member.peer.credential_name for member in request.members if member.is_voter]
     if len(set(names)) < len(names):
         raise ValueError(f"a credential must have one slot, but the voters are {names}")
     method = CREATE_FILLED_GROUP if has_rows else CREATE_GROUP
+    is_timed = all(member.peer.version >= PROTOCOL_VERSION_7 for member in request.members)
+    clock_offset = runtime.get_wall_time() - runtime.get_time()
 
     async def deliver_request(peer: PeerInfo) -> None:
         for attempts_left in reversed(range(FOUND_ATTEMPT_COUNT)):
             try:
-                await endpoint.call(peer, method, request, CALL_TIMEOUT)
+                if is_timed:
+                    timed_request = request, has_rows, runtime.get_time() + clock_offset
+                    await endpoint.call(peer, CREATE_TIMED_GROUP, timed_request, CALL_TIMEOUT)
+                else:
+                    await endpoint.call(peer, method, request, CALL_TIMEOUT)
                 return
             except CallError:
                 if not attempts_left:

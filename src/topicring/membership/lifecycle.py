@@ -220,7 +220,12 @@ class MembershipLifecycle:
         return self._offer.extend()
 
     async def create_group(
-        self, request: FoundRequest, content: Content | None = None, *, needs_content: bool = False
+        self,
+        request: FoundRequest,
+        content: Content | None = None,
+        *,
+        needs_content: bool = False,
+        group_time: float | None = None,
     ) -> None:
         """Become a founder. The sender has committed this peer's removal from its last group.
 
@@ -229,7 +234,8 @@ class MembershipLifecycle:
         member_ids = [member.id for member in request.members]
         is_complete = content is not None or not needs_content
         if (member_id := self._offer.member_id) and member_id in member_ids and is_complete:
-            self._founding = FoundedGroup(request, member_id, content)
+            offset = None if group_time is None else group_time - self._context.runtime.get_time()
+            self._founding = FoundedGroup(request, member_id, content, offset)
             self._offer.withdraw()
             self._changed.notify()
             if self.current:

@@ -45,6 +45,7 @@ class FoundedGroup:
     request: FoundRequest
     member_id: MemberId
     content: Content | None  # Without it, the first state has no rows.
+    clock_offset: float | None  # Of its `GroupClock`. None beside a peer of protocol version 6.
 
     async def store_replica(self, context: ReplicaContext) -> StoredReplica:
         request, state = self.request, RangeState(context.manifest)
@@ -53,7 +54,9 @@ class FoundedGroup:
         state.incoming = request.incoming
         identity = Identity(request.ring_id, request.group_id, self.member_id)
         content = self.content or Content(RangeCapture(state).export_chunks())
-        return await create_founder(context.disk, identity, request.members, *content)
+        return await create_founder(
+            context.disk, identity, request.members, *content, clock_offset=self.clock_offset
+        )
 
 
 @dataclass(frozen=True)

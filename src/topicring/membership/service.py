@@ -46,9 +46,17 @@ class MembershipService:
         self._split_rows = SplitRows()
         PeerSlotReservations(context, gossip.range_map)
         endpoint.register(membership_messages.OFFER_MEMBERSHIP, self._handle_offer)
-        endpoint.register(membership_messages.CREATE_GROUP, self._handle_founding)
+        endpoint.register(
+            membership_messages.CREATE_GROUP, lambda request, _: self._create_group(request, False)
+        )
         endpoint.register(KEEP_SPLIT_ROWS, self._handle_split_rows)
-        endpoint.register(membership_messages.CREATE_FILLED_GROUP, self._handle_filled_founding)
+        endpoint.register(
+            membership_messages.CREATE_FILLED_GROUP,
+            lambda request, _: self._create_group(request, True),
+        )
+        endpoint.register(
+            membership_messages.CREATE_TIMED_GROUP, lambda fields, _: self._create_group(*fields)
+        )
         endpoint.register(membership_messages.JOIN_GROUP, self._handle_join)
         endpoint.register(membership_messages.GET_MEMBER_STATUS, self._handle_member_status)
         endpoint.register(membership_messages.NOTIFY_REMOVAL, self._handle_removal_notice)
@@ -77,10 +85,18 @@ class MembershipService:
             raise ForbiddenError("only the exchange's administrator can found its ring")
         return self._membership.offer_member_id(request.current_member_id)
 
-    async def _handle_founding(self, request: membership_messages.FoundRequest, _: Sender) -> bool:
-        if request.incoming:
-            self._split_rows.take_content(request.incoming.handoff.id)
-        await self._membership.create_group(request)
+    async def _create_group(
+        self,
+        request: membership_messages.FoundRequest,
+        has_rows: bool,
+        group_time: float | None = None,
+    ) -> bool:
+        content = (
+            self._split_rows.take_content(request.incoming.handoff.id) if request.incoming else None
+        )
+        await self._membership.create_group(
+            request, content if has_rows else None, needs_content=has_rows, group_time=group_time
+        )
         return True
 
     async def _handle_split_rows(self, request: PhaseRequest, _: Sender) -> bool:
@@ -93,15 +109,6 @@ class MembershipService:
         if (split := replica.split_capture) is None or split.handoff_id != request.handoff_id:
             return False
         await self._split_rows.keep_capture(self._disk, split)
-        return True
-
-    async def _handle_filled_founding(
-        self, request: membership_messages.FoundRequest, _: Sender
-    ) -> bool:
-        content = (
-            self._split_rows.take_content(request.incoming.handoff.id) if request.incoming else None
-        )
-        await self._membership.create_group(request, content, needs_content=True)
         return True
 
     async def _handle_join(

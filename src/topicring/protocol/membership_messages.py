@@ -127,6 +127,10 @@ RESERVE_FOUNDER: Method[int, list[str] | None] = Method(160, int, list[str] | No
 CREATE_GROUP: Method[FoundRequest, bool] = Method(51, FoundRequest, bool)
 # The same, with the rows of `KEEP_SPLIT_ROWS`.
 CREATE_FILLED_GROUP: Method[FoundRequest, bool] = Method(174, FoundRequest, bool)
+# Either of these two, by its flag, and the time at which the group clock starts. Needs version 7.
+CREATE_TIMED_GROUP: Method[tuple[FoundRequest, bool, float], bool] = Method(
+    187, tuple[FoundRequest, bool, float], bool
+)
 JOIN_GROUP: Method[JoinRequest, JoinReply | Redirect] = Method(
     52, JoinRequest, JoinReply | Redirect, may_forward=True
 )

@@ -484,6 +484,8 @@ class Group:
         configuration = Configuration(1, tuple(map(self.locate_member, members)))
         base = SnapshotPoint(1, 1, set_best_mode(configuration))
         self.servers = {member_id: Server(self, member_id, base) for member_id in member_ids}
+        for server in self.servers.values():  # As `founding.create_group` does.
+            server.group_clock_offset = self.wall_time - server.now
 
     def __getitem__(self, member_id):
         return self.servers[member_id]

@@ -7,6 +7,7 @@ from topicring.membership.founding import create_group
 from topicring.model.ring import Member
 from topicring.protocol.membership_messages import FoundRequest
 from topicring.protocol.method import NotSentError
+from topicring.runtime.environment import SystemRuntime
 
 
 async def test_no_learner_stores_a_new_ring_before_the_voters():
@@ -18,5 +19,6 @@ async def test_no_learner_stores_a_new_ring_before_the_voters():
         raise NotSentError("connection refused")
 
     with pytest.raises(NotSentError):
-        await create_group(SimpleNamespace(call=refuse_call), FoundRequest(1, 2, members, None))
+        endpoint = SimpleNamespace(call=refuse_call)
+        await create_group(SystemRuntime(), endpoint, FoundRequest(1, 2, members, None))
     assert called_peers == {member.peer for member in members[:5]}

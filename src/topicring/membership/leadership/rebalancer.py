@@ -333,7 +333,7 @@ class Rebalancer:
                 incoming,
                 log.configuration_position,
             )
-            await create_group(self._endpoint, request, has_rows)
+            await create_group(self._runtime, self._endpoint, request, has_rows)
             await self._driver.transfer_interval(outgoing, writes if has_rows else None)
         await self._driver.finish_handoff(handoff)
 

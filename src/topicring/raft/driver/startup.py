@@ -104,12 +104,15 @@ async def create_founder(
     members: Sequence[Member],
     chunks: Iterable[bytes],
     files: Sequence[StoredFile] = (),
+    clock_offset: float | None = None,
 ) -> StoredReplica:
     """Store the first state of a group. All founders must pass equal `members` and states."""
     if not any(member.is_voter for member in members):
         raise ValueError(f"members of group {identity.group_id} must include a voter")
     point = SnapshotPoint(1, 1, set_best_mode(Configuration(1, tuple(members))))
-    return await _create_replica(disk, identity, Snapshot(point, tuple(chunks), files))
+    return await _create_replica(
+        disk, identity, Snapshot(point, tuple(chunks), files), clock_offset
+    )
 
 
 async def replace_with_founder(
@@ -128,9 +131,13 @@ async def create_learner(
     return await _create_replica(disk, identity, Snapshot(SnapshotPoint(0, 0, configuration), ()))
 
 
-async def _create_replica(disk: Disk, identity: Identity, snapshot: Snapshot) -> StoredReplica:
-    stored = StoredReplica(identity, HardState(snapshot.point.term), snapshot, ())
+async def _create_replica(
+    disk: Disk, identity: Identity, snapshot: Snapshot, clock_offset: float | None = None
+) -> StoredReplica:
+    hard_state = HardState(snapshot.point.term)
+    stored = StoredReplica(identity, hard_state, snapshot, (), group_clock_offset=clock_offset)
     # The watermark goes first, so a disk with another identity is always the older of the two.
-    watermark.write_watermark(disk, watermark.build_watermark(stored))
+    mark = watermark.build_watermark(stored)
+    watermark.write_watermark(disk, msgspec.structs.replace(mark, group_clock_offset=clock_offset))
     await disk.create(identity, stored.hard_state, snapshot)
     return stored

@@ -244,7 +244,6 @@ def test_lagging_follower_takes_no_short_append_from_a_restored_leader():
     assert group[4].log.last_index == group[5].log.last_index == last_index
 
 
-@mark_open_bug("10.10: a founder has no group clock before it has heard a leader")
 def test_snapshot_of_a_founder_from_before_its_first_leader_forms_no_quorum():
     group = Group(5, get_institution=lambda _: "one")
     group[3].start()
@@ -260,7 +259,7 @@ def test_snapshot_of_a_founder_from_before_its_first_leader_forms_no_quorum():
     lagging = [group[4], group[5]]
     for server in lagging:
         server.start()
-    assert not group.run_for(30, lambda: any(server.is_leader for server in lagging)), "open bug"
+    assert not group.run_for(30, lambda: any(server.is_leader for server in lagging))
 
 
 @pytest.mark.parametrize("reply_type", [Status, Ack])
@@ -293,6 +292,29 @@ def test_drift_during_a_long_partition_does_not_hide_a_restored_voter():
     group.checker.is_enabled = False
     group.heal_partitions()
     assert not group.run_for(30, lambda: group.leader), "open bug"
+
+
+def test_drift_can_give_a_restored_voter_the_clocks_of_one_that_was_only_cut_off():
+    """So any rule elects a leader after both runs, or after neither. Bug 10.17 has the argument."""
+
+    def read_voter_states(is_restored):
+        group, age = start_group(5), MIN_SNAPSHOT_AGE + 1
+        if is_restored:
+            forget_write(group, group[3].take_memory_snapshot(), age)
+            set_clock_rate(group[3], 1 + MAX_CLOCK_DRIFT)
+        else:
+            group.isolate_members(4, 5)
+            for member_id in (1, 2):
+                group[member_id].crash()
+            group.run_for(age)
+        group.run_for(age / MAX_CLOCK_DRIFT)
+        servers = [group[member_id] for member_id in (3, 4, 5)]
+        return [
+            (s.member_id, s.local.term, s.log.last_position, round(measure_lead(s, group[4]), 1))
+            for s in servers
+        ]
+
+    assert read_voter_states(is_restored=True) == read_voter_states(is_restored=False)
 
 
 @mark_open_bug("bug 10.18: a group's only voter is a quorum by itself")
