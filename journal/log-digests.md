@@ -76,6 +76,6 @@ The differences in CPU are noise: a digest takes 0.3 µs, or 12 µs for 1 MiB. R
 
 ## What the digests do not fix
 
-- **A young snapshot beside silent holders** ([1.16](bugs/bug-1.16-memory-snapshot.md)). Any holder in a quorum now exposes it, at any age. But the lagging voters' logs equal the restored one, so alone they have no evidence. A hypervisor's generation id is still untried.
+- **A young snapshot beside silent holders** ([1.16](bugs/bug-1.16-memory-snapshot.md)). Any holder in a quorum now exposes it, at any age. But the lagging voters' logs equal the restored one, so alone they have no evidence. [Some hypervisors](vm-generation.md) supply it.
 - **A bare majority whose clocks differ** (9.52). Equal digests cannot end that outage. [10.2](bugs/bug-10.2-restored-leader-serves-stale.md) is a run in which they are equal, and the range has a later write.
 - Clocks and delays that hide part of a snapshot's age. [The majority's clock](majority-clock.md) came later.

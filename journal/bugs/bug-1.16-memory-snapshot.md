@@ -31,4 +31,5 @@
 - **Cost.** One integer in each append. If the survivors' logs differ, each survey replays the best one twice.
 - **Tests.** `tests/unit/raft/core/test_memory_snapshots.py`, whose last test is expected to fail, and `test_member_behind_its_own_reports_joins_under_a_new_id`.
   For `recover`: `tests/simulation/test_recovery_diverged_copies.py`, whose last test is expected to fail, and `test_recovery_random_logs.py`.
+- **Tried later.** [The hypervisor's generation counter](../vm-generation.md) reveals every snapshot, on the platforms that have one.
 - **Closed** in 0.6, up to stated limits: see [memory-snapshots.md](../memory-snapshots.md). No test is expected to fail any more.

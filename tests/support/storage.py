@@ -43,6 +43,8 @@ class InlineExecutor:
 
 
 class AbsentWatermark:
+    has_vm_resumed = None
+
     def read(self, *_):
         return None
 

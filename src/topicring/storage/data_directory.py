@@ -37,6 +37,10 @@ T = TypeVar("T")
 
 
 class WatermarkStore(Protocol):
+    @property
+    def has_vm_resumed(self) -> Callable[[], bool] | None:
+        """As in `Disk`, since the last `claim_lock`."""
+
     def read(self) -> bytes | None: ...
 
     def write(self, watermark: bytes) -> None: ...
@@ -65,6 +69,7 @@ class DataDirectory:
         self._file_system = file_system
         self._directory = directory
         self._watermark = watermark
+        self.has_vm_resumed = watermark.has_vm_resumed
         self._values = ValueStore(file_system, directory)
         self._store = ReplicaStore(file_system, self.files)
         self._is_closed = False

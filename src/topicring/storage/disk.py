@@ -99,6 +99,9 @@ class Disk(Protocol):
     """
 
     watermark_path: str | None
+    # Whether the host has resumed from a memory snapshot since the last `load`. That voids the
+    # watermark, as a reboot does. None if the hypervisor does not tell.
+    has_vm_resumed: Callable[[], bool] | None
     is_from_release_0_3: bool  # No later release has loaded a replica from this directory.
 
     @property

@@ -14,6 +14,7 @@ from urllib.parse import quote
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.runtime import files
 from topicring.runtime.host import is_on_tmpfs, read_boot_id
+from topicring.runtime.vm_generation import open_vm_generation
 from topicring.storage.errors import CorruptDataError, DiskFailedError
 from topicring.storage.records import decode_record, encode_record
 
@@ -50,13 +51,26 @@ class WatermarkFile:
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        # The label is checksummed, so a record of another boot reads as absent.
-        self._label = f"watermark of boot {read_boot_id()}"
+        self._read_generation = open_vm_generation()
+        self.has_vm_resumed = self._is_generation_outdated if self._read_generation else None
+        self._update_label()
         self._descriptor = _open_locked_file(path)
         self._is_deleted = False
         self._was_taken = False
 
+    def _update_label(self) -> None:
+        """The label is checksummed, so a record of another boot or generation reads as absent."""
+        self._label = f"watermark of boot {read_boot_id()}"
+        self._generation = self._read_generation() if self._read_generation else b""
+        if any(self._generation):
+            self._label += f" and generation {self._generation.hex()}"
+
+    def _is_generation_outdated(self) -> bool:
+        return self._read_generation is not None and self._read_generation() != self._generation
+
     def read(self) -> bytes | None:
+        if self._is_generation_outdated():
+            return None
         data = os.pread(self._descriptor, FILE_BYTES, 0)
         length = int.from_bytes(data[:_LENGTH_BYTES], "little")
         try:
@@ -83,6 +97,8 @@ class WatermarkFile:
     def claim_lock(self) -> None:
         self._restore_lock()
         self._was_taken = False
+        if self._is_generation_outdated():
+            self._update_label()
 
     def _restore_lock(self) -> None:
         try:

@@ -317,18 +317,27 @@ class _SimulatedWatermark:
     def __init__(self, drive, process):
         self._drive = drive
         self._process = process
+        self._generation = drive.host.vm_generation
+
+    def has_vm_resumed(self):
+        return self._generation != self._drive.host.vm_generation
 
     def read(self):
-        return self._drive.watermarks.get(self._drive.host.boot_count)
+        return self._drive.watermarks.get(self._get_key(self._drive.host.vm_generation))
 
     def write(self, watermark):
         if self._process.is_alive:
-            self._drive.watermarks[self._drive.host.boot_count] = watermark
+            self._drive.watermarks[self._get_key(self._generation)] = watermark
 
     def check_lock(self):
         pass
 
-    claim_lock = check_lock
+    def claim_lock(self):
+        self._generation = self._drive.host.vm_generation
+
+    def _get_key(self, generation):
+        boot_count = self._drive.host.boot_count
+        return (boot_count, generation) if generation else boot_count
 
 
 @dataclass(eq=False)

@@ -20,6 +20,7 @@ class Host:
         self.processor = None  # Of the processes that start from now on.
         self.processes = []  # The live ones.
         self.boot_count = 0
+        self.vm_generation = 0  # Only some hypervisors raise it as they restore a snapshot.
         self.suspend_time = 0.0
         self.wall_clock_error = 0.0  # Seconds. Assign to it to make the wall clock jump.
         self._rng = scheduler.create_rng(f"host {name}")

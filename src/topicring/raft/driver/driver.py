@@ -139,6 +139,7 @@ class Driver:
         self.on_stall: Callable[[float, float], None] = lambda *_: None
         self._armed_suspend_time = runtime.get_suspend_time()
         self._wall_offset = runtime.get_wall_time() - now
+        self._has_vm_resumed = disk.has_vm_resumed
         self._last_event_time = math.inf  # Loading the replica is no stall.
         # While it runs, this member acts on nothing, and keeps the envelopes that arrive.
         self._id_check: IdCheck | None = None
@@ -261,7 +262,9 @@ class Driver:
         step, self._wall_offset = wall_offset - self._wall_offset, wall_offset
         # A snapshot can be as old as the last event, seconds before the timer's deadline.
         gap, self._last_event_time = now - self._last_event_time, now
-        if gap > MAX_STALL_DURATION:
+        if self._has_vm_resumed is not None and self._has_vm_resumed():
+            self._handle_failure(IdExpiredError("the hypervisor has reported one"))
+        elif gap > MAX_STALL_DURATION:
             self._begin_id_check(f"it did not run for {gap:.0f} s", True)
         elif abs(step) > MAX_TIME_GAP:
             is_stall = self._id_check is not None and self._id_check.is_stall

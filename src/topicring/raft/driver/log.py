@@ -437,6 +437,8 @@ class ReplicatedLog(Driver):
         A finite result is the wall time before which the read must have begun, by the clocks of 3
         institutions. With inf, the local clock is proof enough.
         """
+        if self._has_vm_resumed is not None and self._has_vm_resumed():
+            return -math.inf
         lease = self._local.lease
         return lease.deadline if self._runtime.get_time() < lease.expiry else -math.inf
 
