@@ -5,6 +5,7 @@ import enum
 
 import msgspec
 
+from topicring.protocol.raft_state import Position
 from topicring.storage.disk import Disk, Identity, StoredReplica
 from topicring.storage.errors import CorruptDataError
 
@@ -12,7 +13,7 @@ _VALUE_NAME = "copy-origins-v1"  # The suffix is the format version.
 
 
 class CopyOrigin(enum.IntEnum):
-    RETAINED = 1  # Its group has continued its log, but some of its keys had no live owner.
+    RETAINED = 1  # Its group went on, but some keys had no live owner, or a write no record.
     DIVERGED = 2  # A later log of its group may lack some of its committed entries.
 
 
@@ -22,6 +23,8 @@ class QuarantineStore:
     def __init__(self, disk: Disk) -> None:
         self.origins: dict[Identity, CopyOrigin] = {}
         self.added_count = 0
+        # Of each replayed log: the requests that are still to be compared with its group's.
+        self.request_samples: dict[tuple[Identity, Position], dict[bytes, int]] = {}
         self._disk = disk
 
     async def load_origins(self) -> None:
@@ -43,6 +46,10 @@ class QuarantineStore:
         await self._record_origin(stored.identity, CopyOrigin.RETAINED)
         await self._disk.save_quarantined(stored)
         self.added_count += 1
+
+    async def mark_diverged(self, identity: Identity) -> None:
+        self.added_count += 1  # The summaries of the copies are outdated.
+        await self._record_origin(identity, CopyOrigin.DIVERGED)
 
     async def delete_copy(self, name: str, identity: Identity | None) -> None:
         await self._disk.delete_quarantined(name)

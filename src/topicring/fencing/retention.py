@@ -5,6 +5,7 @@ meanwhile. If their new owner is lost, that was their last copy. So a member cap
 whenever it loses contact, and quarantines the capture unless the owners of those keys answer.
 The write that drops them from its disk waits for that, because the capture is only in memory.
 Without room for both copies, the membership ends. An ended one quarantines its stored replica.
+The capture is also quarantined if the group has no record of one of its acknowledged writes.
 """
 
 import asyncio
@@ -18,6 +19,13 @@ import msgspec
 
 from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
+from topicring.fencing.forgotten_writes import (
+    RequestSample,
+    can_compare_with_group,
+    estimate_request_sample,
+    has_group_forgotten,
+    lacks_requests,
+)
 from topicring.fencing.quarantine_store import QuarantineStore
 from topicring.gossip.gossip import Gossip
 from topicring.health.member_status import fetch_fresh_record
@@ -50,6 +58,7 @@ class _Capture:
     interval: Interval
     generation: int
     byte_count: int  # To write. The copy shares the replica's other files.
+    request_sample: RequestSample
 
 
 class CopyRetention:
@@ -87,29 +96,45 @@ class CopyRetention:
         finally:
             await tasks.close()
 
-    async def confirm_captured_keys(self) -> bool:
-        """After a removal, return whether all keys of the capture, if any, have live owners."""
+    async def confirm_capture_redundant(self, replica: Replica) -> bool:
+        """After a removal, return whether live owners have all keys and writes of any capture."""
+        context, group_id = self._context, replica.identity.group_id
         if (capture := self._capture) is None:
             return True
-        return await confirm_owners(self._context, self._gossip, [capture.interval])
+        if not await confirm_owners(context, self._gossip, [capture.interval]):
+            return False
+        if not can_compare_with_group(self._gossip.range_map, group_id):
+            return True
+        lineage = replica.log.build_lineage()
+        try:
+            return not await has_group_forgotten(context, group_id, lineage, capture.request_sample)
+        except TopicringError:
+            return False  # The `QuarantineCleaner` asks again.
 
-    async def save_capture(self, replica: Replica, state: RangeState | None = None) -> bool:
+    async def save_capture(
+        self, replica: Replica, state: RangeState | None = None, is_current: bool = False
+    ) -> bool:
         """Quarantine the capture if it is needed. Return False if the disk cannot take it.
 
-        `state` is the one that `replica` is about to store.
+        `state` is the one that `replica` is about to store. With `is_current`, `replica` has
+        applied every entry of its group that the capture has.
         """
         context = self._context
         async with self._lock:
             if (capture := self._capture) is None:
                 return True
             intervals = self._find_dropped_intervals(capture, replica, state)
-            if await confirm_owners(context, self._gossip, intervals):
+            if is_current and lacks_requests(replica.state.history, capture.request_sample):
+                reason = "a write that its group has no record of"
+            elif await confirm_owners(context, self._gossip, intervals):
                 return True
+            else:
+                reason = f"{intervals}, whose owner does not answer"
             space = await context.disk.measure_space()
             if space.free_bytes < capture.byte_count + COPY_MARGIN_SHARE * space.margin_bytes:
-                logger.warning("no disk space to keep %s, whose owner does not answer", intervals)
+                logger.warning("no disk space to keep %s", reason)
                 return False
-            logger.warning("keeping an old copy of %s, whose owner does not answer", intervals)
+            logger.warning("keeping an old copy of %s", reason)
             try:
                 stored = await capture.persist(context.disk)
                 # A recovery names each copy by its identity, so it must differ from the member's.
@@ -129,8 +154,9 @@ class CopyRetention:
             return
         if (state := predict_replica_ownership(replica)).interval is not None:
             byte_count = estimate_unpersisted_bytes(replica.machine) + log.unapplied_bytes
+            sample = estimate_request_sample(replica)
             self._capture = _Capture(
-                log.capture_replica(), state.interval, state.generation, byte_count
+                log.capture_replica(), state.interval, state.generation, byte_count, sample
             )
             self._stored_interval = state.interval
 
@@ -163,7 +189,7 @@ class CopyRetention:
     async def _release_capture(self, replica: Replica) -> None:
         try:
             await replica.wait_for_pending_entries()
-            if await self.save_capture(replica):
+            if await self.save_capture(replica, is_current=True):
                 self._capture = None
                 return
         except TopicringError as error:

@@ -405,7 +405,7 @@ class MembershipLifecycle:
                 del self.dissolved_groups[next(iter(self.dissolved_groups))]
         self._joiner.next_group_id = notice.next_group_id
         is_redundant = membership.is_copy_redundant
-        if is_redundant and not await self.retention.confirm_captured_keys():
+        if is_redundant and not await self.retention.confirm_capture_redundant(replica):
             is_redundant, origin = False, CopyOrigin.RETAINED
         position = notice.position and max(notice.position, replica.log.discarded_position)
         await self._copy.discard_replica(group_id, is_redundant, position, winner, origin)

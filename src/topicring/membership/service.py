@@ -4,6 +4,7 @@ import itertools
 
 from topicring.fencing.fence import Fence
 from topicring.fencing.fence_check import GET_CHECKED_FENCES
+from topicring.fencing.forgotten_writes import LACKS_REQUESTS, RequestSample, lacks_requests
 from topicring.gossip.gossip import Gossip
 from topicring.health.member_health import measure_cpu, probe_peer
 from topicring.health.member_status import CALL_TIMEOUT
@@ -23,6 +24,7 @@ from topicring.protocol.membership_messages import (
     StopReply,
 )
 from topicring.protocol.method import Sender
+from topicring.protocol.raft_state import Lineage
 from topicring.protocol.replica_messages import IS_CURRENT, Redirect
 from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.split_rows import SplitRows
@@ -65,6 +67,7 @@ class MembershipService:
         endpoint.register(membership_messages.REQUEST_STOP, self._handle_stop_request)
         endpoint.register(membership_messages.TRANSFER_STOP_GRANT, self._handle_stop_notice)
         endpoint.register(GET_CHECKED_FENCES, self._handle_fence_check)
+        endpoint.register(LACKS_REQUESTS, lambda fields, _: self._compare_requests(*fields))
         endpoint.register(IS_CURRENT, self._handle_liveness_probe)
         endpoint.register(
             membership_messages.DIAL_BACK, lambda _, sender: probe_peer(endpoint, sender.peer)
@@ -178,6 +181,15 @@ class MembershipService:
         status = await leader.reconfigurator.check_member_status(request)
         failure = leader.rebalancer.handoff_failure
         return MemberStatusReply(status, log.build_lineage(), log.configuration_position, failure)
+
+    async def _compare_requests(
+        self, group_id: GroupId, lineage: Lineage, sample: RequestSample
+    ) -> bool | Redirect:
+        if self._get_leader(group_id) is None or (replica := self._replicas.replica) is None:
+            return self._replicas.redirect_to_leader(group_id)
+        index = await replica.log.confirm_read()
+        await replica.wait_until(lambda: replica.log.applied_index >= index)
+        return not replica.log.has_forked(lineage) and lacks_requests(replica.state.history, sample)
 
     def _handle_removal_notice(self, notice: membership_messages.RemovalNotice, _: Sender) -> None:
         if self._membership.current:

@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import itertools
 import math
 from collections.abc import AsyncGenerator, Iterable, Iterator
 
@@ -10,6 +9,7 @@ from msgspec.structs import replace
 
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.fencing.fence import Fence
+from topicring.fencing.forgotten_writes import lacks_requests, sample_requests
 from topicring.fencing.retention import RetentionSpaceError
 from topicring.index.capture import SharedSegments
 from topicring.index.segment_file import read_hot_bytes
@@ -49,8 +49,6 @@ from topicring.storage.files import Content, MemoryFileStore
 
 # Covers replaying a log and writing a snapshot.
 COPY_TIMEOUT = 120.0
-# A log that lacks any committed write lacks the last one too, unless a client has repeated that.
-SAMPLED_REQUEST_COUNT = 64
 
 
 class CopyReader:
@@ -165,16 +163,8 @@ class CopyReader:
             )
 
     async def find_missing_requests(self, search: RequestSearch) -> list[bool]:
-        """A history keeps each request that it has applied, until its issue time has expired."""
         replay, _ = await self._replay_log(search.identity, has_rows=False)
-        history = replay.state.history
-        return [
-            any(
-                history.count_record_rows(key) < row_count and not history.is_expired(key)
-                for key, row_count in sample.items()
-            )
-            for sample in search.samples
-        ]
+        return [lacks_requests(replay.state.history, sample) for sample in search.samples]
 
     async def _replay_log(
         self, identity: Identity | None, has_rows: bool = True, stored: StoredReplica | None = None
@@ -215,10 +205,10 @@ class CopyReader:
             replay, sample = LogReplay(manifest, content, shared, has_rows), None
             for index, command in commands:
                 if sample is None and index > acknowledged_index:
-                    sample = _sample_requests(replay.state)
+                    sample = sample_requests(replay.state.history)
                 replay.apply_command(command, index)
             state = replay.finish()
-            return replay, _sample_requests(state) if sample is None else sample
+            return replay, sample_requests(state.history) if sample is None else sample
 
         return await run_in_worker(build_state)
 
@@ -321,11 +311,6 @@ def _find_unwritten_intervals(
             records = history.capture().export_records(restoration.interval)
             if all(get_issue_time_ms(request_key) <= floor_ms for request_key, _ in records):
                 yield fence.generation, restoration.interval
-
-
-def _sample_requests(state: RangeState) -> dict[bytes, int]:
-    keys = itertools.islice(state.history.iterate_request_keys(), SAMPLED_REQUEST_COUNT)
-    return {key: state.history.count_record_rows(key) for key in keys}
 
 
 def summarize_state(state: RangeState) -> StateSummary:

@@ -4,6 +4,8 @@ import asyncio
 import dataclasses
 import logging
 
+from msgspec.structs import replace
+
 from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.fencing.fence import Fence
@@ -11,6 +13,7 @@ from topicring.gossip.gossip import Gossip
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.recovery.copies import CopyReader, load_quarantined_copy, load_quarantined_log
+from topicring.recovery.divergence import check_divergence
 from topicring.recovery.quarantine import (
     UnreadableLog,
     is_summary_final,
@@ -131,8 +134,12 @@ class LostCopyMonitor:
             copies = list(list_copies([holder]))
             owners = await self._fetch_owners(copies)
             owned = IntervalSet(owner.interval for owner in owners)
+            store = self._membership.quarantine
             if any(owned.find_gaps(copy.interval) for copy in copies):
                 unowned_names.append(name)
+            elif await check_divergence(self._context, store, name, holder.member):
+                member = replace(holder.member, is_diverged=True)
+                self._holders[name] = holder = dataclasses.replace(holder, member=member)
             if lost := ", ".join(map(str, await self._find_lost_intervals(name, holder, owners))):
                 is_final &= name in self._replayed_names
                 if name not in self._damages:

@@ -22,6 +22,7 @@ from topicring.recovery.copies import (
     load_quarantined_log,
     summarize_state,
 )
+from topicring.recovery.divergence import check_divergence
 from topicring.recovery.ranking import list_copies
 from topicring.recovery.redundancy import has_current_copies, is_redundant
 from topicring.recovery.survey import SurveyedCopy, fetch_survey_replies
@@ -136,6 +137,10 @@ class QuarantineCleaner:
             origin = store.origins.get(identity) if identity else None
             is_candidate = name in excess_names or origin is CopyOrigin.RETAINED
             if is_candidate and await self._check_redundancy(copy, origin, min_copy_count):
+                if isinstance(copy, SurveyedCopy) and await check_divergence(
+                    self._context, store, name, copy.member
+                ):
+                    continue
                 self._copies = {}
                 if await self._inspect_copy(name) != copy:  # An operator has replaced it.
                     return False
