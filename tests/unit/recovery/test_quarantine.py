@@ -70,6 +70,7 @@ async def delete_copy(ring):
     context.endpoint.call = mock.AsyncMock(side_effect=lambda peer, *_: replies.get(peer.name))
     records = [SimpleNamespace(members=CONFIGURATION.members, interval=LOW)]
     range_map = SimpleNamespace(gaps=[], get_record=lambda _: None, get_records=lambda *_: records)
+    context.directory.range_map = range_map
     store = QuarantineStore(disk)
     store.origins = {ring.copies[-1].member.identity: ring.origin} if ring.origin else {}
     membership = mock.Mock(quarantine=store, replica=None, **{"fences.fences": ring.fences})
