@@ -6,7 +6,6 @@ import weakref
 
 import pytest
 
-from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.damage_steps import list_segment_paths
 from tests.support.simulation.file_system import File
 from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
@@ -182,7 +181,6 @@ def test_deleted_corrupt_copy_leaves_no_file_open(harness, monkeypatch):
         assert handles and not any(handle() for handle in handles)
 
 
-@mark_open_bug("10.216: a copy that is corrupt at the start is never compared with a leader")
 def test_damaged_holder_of_a_forgotten_write_raises_an_alert(harness):
     async def start_and_write_files(group_count):
         groups = await start_groups(group_count)
@@ -194,7 +192,7 @@ def test_damaged_holder_of_a_forgotten_write_raises_an_alert(harness):
 
     @harness.run_test
     async def run_steps():
-        resumed, (holder, other), expected_keys = await roll_back_majority(harness)
+        resumed, (holder, other), expected_keys = await roll_back_majority(harness, write_count=2)
         holder.kill()
         resume_nodes([holder])
         harness.destroy_nodes([other])
@@ -204,4 +202,4 @@ def test_damaged_holder_of_a_forgotten_write_raises_an_alert(harness):
         holder.start()
         await harness.wait_until(lambda: list_quarantined(holder))
         await asyncio.sleep(4 * CHECK_PERIOD)
-        assert "quarantine-1" in " ".join(holder.peer.get_status().warnings), "open bug"
+        assert "quarantine-1" in " ".join(holder.peer.get_status().warnings)
