@@ -47,7 +47,7 @@ class Group:
         return entry
 
     def apply_command(self, command):
-        return self.machine.apply_entry(self.append_command(command))
+        return self.machine.apply_entries([self.append_command(command)])[0]
 
     def reload_snapshot(self):
         content = self.machine.capture_state().persist(store := MemoryFileStore())

@@ -1,6 +1,8 @@
 """Upserted rows that are not in a segment yet."""
 
 import bisect
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -9,12 +11,31 @@ from topicring.index.records import hash_source
 from topicring.index.rows import OUTCOME_DELETED, OUTCOME_FORBIDDEN
 from topicring.index.sealing import hash_sources
 from topicring.model.batch import DescriptorBatch
-from topicring.model.keys import split_keys, view_key_strings
+from topicring.model.keys import are_keys_ascending, split_keys, view_key_strings
 
 # Every search reads the vectors of up to this many rows.
 MAX_SEARCHED_ROWS = 1024
 # While nobody searches, as in a first load or a replay, larger segments save two merges.
 MAX_UNSEARCHED_BYTES = 2 << 20
+
+
+class RowChange(Protocol):
+    """An upsert of `rows`, or else a deletion of `publisher`'s rows; anyone's if that is None."""
+
+    @property
+    def keys(self) -> bytes: ...
+
+    @property
+    def rows(self) -> DescriptorBatch | None: ...
+
+    @property
+    def publisher(self) -> str | None: ...
+
+
+class PlainChange(NamedTuple):
+    keys: bytes
+    rows: DescriptorBatch | None = None
+    publisher: str | None = None
 
 
 class WriteBuffer:
@@ -47,34 +68,46 @@ class WriteBuffer:
             or (self.row_count if is_searched else len(self._batches)) >= MAX_SEARCHED_ROWS
         )
 
-    def add_batch(self, batch: DescriptorBatch) -> None:
-        keys, first_row = batch.key_data, self.row_count
-        self._batches.append(batch)
-        self._first_rows.append(first_row)
-        self.row_count += len(keys) // KEY_BYTES
-        self.byte_count += batch.byte_count
-        if len(keys) == KEY_BYTES:
-            self.live_rows[keys] = first_row
-        else:
-            self.live_rows.update(
-                zip(split_keys(keys), range(first_row, self.row_count), strict=True)
-            )
+    def apply_changes(
+        self, changes: Sequence[RowChange], prefixes: Sequence[bytes], stored_outcomes: bytes
+    ) -> list[bytes]:
+        """Return the outcomes of each deletion. `stored_outcomes` are the segments' for all keys.
+
+        A deletion removes the rows whose payloads start with its item of `prefixes`.
+        """
+        live_rows, results, vectors, start = self.live_rows, [], [self.vector_data], 0
+        for change, prefix in zip(changes, prefixes, strict=True):
+            key_data, batch = change.keys, change.rows
+            keys = split_keys(key_data) if len(key_data) != KEY_BYTES else [key_data]
+            if batch is None:
+                outcomes = stored_outcomes[start : start + len(keys)]
+                if not live_rows.keys().isdisjoint(keys):
+                    outcomes = self._delete_rows(keys, prefix, bytearray(outcomes))
+                results.append(outcomes)
+            elif keys:
+                first_row = self.row_count
+                self._batches.append(batch)
+                self._first_rows.append(first_row)
+                self.row_count += len(keys)
+                self.byte_count += batch.byte_count
+                live_rows.update(zip(keys, range(first_row, self.row_count)))  # noqa: B905
+                vectors.append(batch.vector_data)
+            start += len(keys)
         if self.row_count <= MAX_SEARCHED_ROWS:
-            self.vector_data += batch.vector_data
+            self.vector_data = b"".join(vectors)
+        return results
 
-    def find_row(self, key: bytes) -> tuple[DescriptorBatch, int]:
-        """Return the batch and the row of the live `key`."""
-        row = self.live_rows[key]
-        index = bisect.bisect_right(self._first_rows, row) - 1
-        return self._batches[index], row - self._first_rows[index]
-
-    def delete_row(self, key: bytes, payload_prefix: bytes) -> int:
-        """Delete the live `key` if its payload starts with `payload_prefix`; return the outcome."""
-        batch, row = self.find_row(key)
-        if not batch.payloads.startswith(payload_prefix, *batch.get_payload_span(row)):
-            return OUTCOME_FORBIDDEN
-        del self.live_rows[key]
-        return OUTCOME_DELETED
+    def _delete_rows(self, keys: list[bytes], prefix: bytes, outcomes: bytearray) -> bytes:
+        for position, key in enumerate(keys):
+            if (row := self.live_rows.get(key)) is None:
+                continue
+            index = bisect.bisect_right(self._first_rows, row) - 1
+            batch, outcomes[position] = self._batches[index], OUTCOME_FORBIDDEN
+            span = batch.get_payload_span(row - self._first_rows[index])
+            if batch.payloads.startswith(prefix, *span):
+                del self.live_rows[key]
+                outcomes[position] = OUTCOME_DELETED
+        return bytes(outcomes)
 
     def may_contain(self, text: bytes) -> bool:
         """Return False if no live payload contains `text`."""
@@ -91,8 +124,8 @@ class WriteBuffer:
 
     def build_batch(self) -> DescriptorBatch:
         """Return the live rows, of which there must be one, in key order."""
-        if len(self._batches) == 1 and len(self.live_rows) == self.row_count:
-            return self._batches[0]
         batch = DescriptorBatch.concatenate(self._batches, self._batches[0].dimensions)
+        if len(self.live_rows) == self.row_count and are_keys_ascending(batch.key_data):
+            return batch
         rows = np.fromiter(self.live_rows.values(), np.int64)
         return batch.take(rows[view_key_strings(batch.keys)[rows].argsort(kind="stable")])

@@ -80,12 +80,12 @@ def are_bytes_equal(
 
 
 @compile_kernel()
-def has_publisher(columns: Columns, publisher_id: int, payload_prefix: bytes) -> bool:
-    """Return whether the payloads with `publisher_id` start with `payload_prefix`."""
+def has_publisher(columns: Columns, publisher_id: int, data: bytes, span: tuple[int, int]) -> bool:
+    """Return whether the payloads with `publisher_id` start with that `span` of `data`."""
     start, stop = columns.template_offsets[publisher_id], columns.template_offsets[publisher_id + 1]
-    prefix = np.frombuffer(payload_prefix, np.uint8)
-    return len(prefix) <= stop - start and are_bytes_equal(
-        columns.templates, start, prefix, 0, len(prefix)
+    length = span[1] - span[0]
+    return length <= stop - start and are_bytes_equal(
+        columns.templates, start, np.frombuffer(data, np.uint8), span[0], length
     )
 
 

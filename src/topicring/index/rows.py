@@ -54,30 +54,44 @@ def find_rows(columns: Columns, keys: bytes) -> Rows:
 
 
 @compile_kernel()
-def delete_rows(segments: ColumnsList, keys: bytes, payload_prefix: bytes) -> bytes:
-    """Delete each key's row if its payload starts with `payload_prefix`; return the outcomes."""
-    outcomes = np.empty(len(keys) // KEY_BYTES, np.uint8)
+def delete_rows(segments: ColumnsList, keys: bytes, prefixes: bytes, length_data: bytes) -> bytes:
+    """Run several deletions in order, and return the outcome for each of their keys.
+
+    `keys` and `prefixes` are concatenated. `length_data` has each deletion's bytes of keys as an
+    int64, and then each one's bytes of prefix. A row is deleted if its payload has the prefix.
+    """
+    lengths = np.frombuffer(length_data, np.int64)
+    prefix_spans, index, start = np.empty((len(keys) // KEY_BYTES, 2), np.int64), 0, 0
+    for deletion in range(len(lengths) // 2):
+        stop = start + lengths[len(lengths) // 2 + deletion]
+        for _ in range(lengths[deletion] // KEY_BYTES):
+            prefix_spans[index, 0], prefix_spans[index, 1] = start, stop
+            index += 1
+        start = stop
+    outcomes = np.empty(len(prefix_spans), np.uint8)
     outcomes[:] = OUTCOME_ABSENT
     for columns in segments.items:
-        for index, row in enumerate(find_rows(columns, keys)):
+        for position, row in enumerate(find_rows(columns, keys)):
             if row == ABSENT_ROW or columns.states[row] == DELETED:
                 continue
-            if len(payload_prefix) == 0 or has_publisher(
-                columns, to_int64(columns.publisher_ids[row]), payload_prefix
+            span = prefix_spans[position, 0], prefix_spans[position, 1]
+            if span[0] == span[1] or has_publisher(
+                columns, to_int64(columns.publisher_ids[row]), prefixes, span
             ):
                 columns.states[row] = DELETED
                 columns.live_count[0] -= 1
-                outcomes[index] = OUTCOME_DELETED
+                outcomes[position] = OUTCOME_DELETED
             else:
-                outcomes[index] = OUTCOME_FORBIDDEN
+                outcomes[position] = OUTCOME_FORBIDDEN
     return outcomes.tobytes()
 
 
 @compile_kernel()
 def _find_publisher_id(columns: Columns, payload_prefix: bytes) -> int:
     """Return -1 if the segment has no such publisher."""
+    span = to_int64(0), len(payload_prefix)
     for publisher_id in range(len(columns.template_offsets) - 1):
-        if has_publisher(columns, publisher_id, payload_prefix):
+        if has_publisher(columns, publisher_id, payload_prefix, span):
             return publisher_id
     return -1
 

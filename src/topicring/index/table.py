@@ -6,14 +6,15 @@ import itertools
 import math
 import struct
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from array import array
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from topicring.curve.interval import KEY_SPACE, Interval, increment_key
 from topicring.curve.jit import bind_kernel
-from topicring.index.buffer import MAX_SEARCHED_ROWS, WriteBuffer
+from topicring.index.buffer import MAX_SEARCHED_ROWS, PlainChange, RowChange, WriteBuffer
 from topicring.index.building import build_segment
 from topicring.index.capture import (
     SharedSegments,
@@ -143,7 +144,7 @@ class DescriptorTable:
                 number, row_count, byte_count = number + 1, len(batch), batch.byte_count
             yield number, batch
             # The previous segment is in the table by now, and this batch's is not.
-            self._delete_rows(self._columns, batch.key_data, b"")
+            self._delete_stored_rows([batch.key_data], [b""])
             last_key = batch.get_key(-1)
 
     @property
@@ -191,14 +192,28 @@ class DescriptorTable:
             raise ValueError(f"batch.dimensions must be {self._dimensions}, got {batch.dimensions}")
         if not are_keys_ascending(keys := batch.key_data):
             raise ValueError("batch.keys must be strictly ascending")
+        self.apply_changes([PlainChange(keys, batch)], dictionary)
+
+    def apply_changes(
+        self, changes: Sequence[RowChange], dictionary: Dictionary | None
+    ) -> list[bytes]:
+        """Like `upsert` or `delete` for each of the valid `changes`. Return the latter's results.
+
+        No segment has a live key of the buffer, so each of the two applies all changes by itself.
+        """
         if dictionary is not self._dictionary:
             self._flush_buffer()
             self._dictionary = dictionary
-        if keys:
-            self._delete_rows(self._columns, keys, b"")
-            self._buffer.add_batch(batch)
-            if self._buffer.is_full(self.is_searched):
-                self._flush_buffer()
+        keys, prefixes = [], []
+        for change in changes:
+            keys.append(change.keys)
+            prefixes.append(_encode_deletion_prefix(change.publisher))
+        results = self._buffer.apply_changes(
+            changes, prefixes, self._delete_stored_rows(keys, prefixes)
+        )
+        if len(results) < len(changes) and self._buffer.is_full(self.is_searched):
+            self._flush_buffer()
+        return results
 
     def upsert_table(self, other: "DescriptorTable") -> None:
         """Insert or replace the rows of `other` by taking its segments, which leaves it empty."""
@@ -209,7 +224,7 @@ class DescriptorTable:
         for segment in segments:
             if self.count_rows(segment.find_live_interval()):
                 keys = segment.arrays.keys[np.flatnonzero(segment.states)]
-                self._delete_rows(self._columns, keys.tobytes(), b"")
+                self._delete_stored_rows([keys.tobytes()], [b""])
         self._set_segments(self._segments + segments)
 
     def delete(self, keys: bytes, publisher: str | None) -> bytes:
@@ -218,14 +233,7 @@ class DescriptorTable:
         Return for each key 0 (deleted), 1 (absent) or 2 (another publisher's, and kept).
         """
         count_keys(keys)
-        prefix = b"" if publisher is None else encode_payload_prefix(publisher)
-        outcomes, buffer = self._delete_rows(self._columns, keys, prefix), self._buffer
-        if not self._is_any_buffered(keys):
-            return outcomes
-        return bytes(
-            buffer.delete_row(key, prefix) if key in buffer.live_rows else outcome
-            for key, outcome in zip(split_keys(keys), outcomes, strict=True)
-        )
+        return self.apply_changes([PlainChange(keys, None, publisher)], self._dictionary)[0]
 
     def delete_interval(self, interval: Interval) -> None:
         self._flush_buffer()
@@ -504,6 +512,10 @@ class DescriptorTable:
             index_budget=self.index_budget,
         )
 
+    def _delete_stored_rows(self, keys: list[bytes], prefixes: list[bytes]) -> bytes:
+        lengths = array("q", map(len, keys + prefixes)).tobytes()
+        return self._delete_rows(self._columns, b"".join(keys), b"".join(prefixes), lengths)
+
     def _is_any_buffered(self, keys: bytes) -> bool:
         live_rows = self._buffer.live_rows
         return bool(live_rows) and not live_rows.keys().isdisjoint(split_keys(keys))
@@ -581,10 +593,15 @@ class DescriptorTable:
             raise ValueError(f"vector must be {4 * self._dimensions} bytes, got {len(vector)}")
 
 
+@functools.lru_cache(maxsize=256)
+def _encode_deletion_prefix(publisher: str | None) -> bytes:
+    return b"" if publisher is None else encode_payload_prefix(publisher)
+
+
 @functools.cache
 def _bind_kernels() -> tuple[Callable[..., bytes], Callable[..., bool]]:
     """Cached, because binding in a forked peer would copy 0.8 MiB of numba's pages."""
     return (
-        bind_kernel(delete_rows, list_columns([]), b"", b""),
+        bind_kernel(delete_rows, list_columns([]), b"", b"", b""),
         bind_kernel(is_any_within, b"", b"", math.inf, False),
     )

@@ -56,6 +56,9 @@ class ListMachine:
     def discard_entries(self, first_index):
         self.tracked = [entry for entry in self.tracked if entry.index < first_index]
 
+    def apply_entries(self, entries):
+        return list(map(self.apply_entry, entries))
+
     def apply_entry(self, entry):
         assert self.tracked.pop(0) == entry
         if entry.command:

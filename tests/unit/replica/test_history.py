@@ -27,6 +27,11 @@ def create_write(issue_time_ms, keys, scope=b"lab", publisher="lab", last_issue_
     return write
 
 
+def record_write(records, write, outcomes, index):
+    part = write.request_key, write.keys, outcomes, write.get_digests(), index
+    records.record_outcomes([write], [part], False)
+
+
 class ReferenceHistory:
     def __init__(self):
         self.records = {}  # From a request key and a key to the outcome and the recorded digest.
@@ -76,7 +81,7 @@ def test_history_equals_a_dict(monkeypatch, seed):
         assert outcomes == ([NOT_APPLIED] * len(outcomes) if found is None else found.tolist())
         if new := [index for index, outcome in enumerate(outcomes) if outcome == NOT_APPLIED]:
             new_outcomes = bytes(rng.randrange(3) for _ in new)
-            actual.record_outcomes(write.take(new), new_outcomes, now_ms)
+            record_write(actual, write.take(new), new_outcomes, now_ms)
             expected.record_outcomes(write.take(new), new_outcomes)
         capture, choice = actual.capture(), rng.random()
         if choice < 0.1:
@@ -97,7 +102,7 @@ def test_history_equals_a_dict(monkeypatch, seed):
 
 def fill_history(records, issue_times_ms):
     for issue_time_ms in issue_times_ms:
-        records.record_outcomes(create_write(issue_time_ms, KEYS), bytes(len(KEYS)), 1)
+        record_write(records, create_write(issue_time_ms, KEYS), bytes(len(KEYS)), 1)
 
 
 @pytest.fixture

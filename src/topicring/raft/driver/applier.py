@@ -7,7 +7,7 @@ from typing import Any
 
 from topicring.model.errors import OutcomeUnknownError
 from topicring.protocol.compression import get_decompressed_size
-from topicring.protocol.raft_state import SnapshotPoint
+from topicring.protocol.raft_state import Entry, SnapshotPoint
 from topicring.raft.core.leader import Leader
 from topicring.raft.core.log import EntryLog, check_succession
 from topicring.raft.driver.machine import StateCapture, StateMachine
@@ -15,8 +15,8 @@ from topicring.storage.disk import Disk, Snapshot
 from topicring.transport.calls import fail_future
 
 # The work to apply an entry, in bytes: its command, and this much for being an entry at all.
-_ENTRY_COST = 2048
-_MAX_COST_PER_BATCH = 48 << 10  # The event loop runs between batches.
+_ENTRY_COST = 1024
+_MAX_COST_PER_BATCH = 128 << 10  # About 1 ms. The event loop runs between batches.
 
 
 @dataclass(slots=True)
@@ -78,25 +78,38 @@ class Applier:
         return future
 
     def apply_batch(self) -> None:
-        cost_limit = self.replay_cost + _MAX_COST_PER_BATCH
-        while self.applied_index < self._log.commit_index and self.replay_cost < cost_limit:
-            entry = self._log.get_entry(self.applied_index + 1)
-            check_succession(entry, self.applied_index, self._applied_term, self._applied_digest)
-            result = self.machine.apply_entry(entry)
+        entries = self._list_next_entries() if self.applied_index < self._log.commit_index else []
+        while entries:
+            results = self.machine.apply_entries(entries)
+            first_index, entry = entries[0].index, entries[len(results) - 1]
+            del entries[: len(results)]
             self.applied_index = entry.index
             self._applied_term, self._applied_digest = entry.term, entry.digest
-            self.replay_cost += _ENTRY_COST + get_decompressed_size(entry.command)
             if entry.members is not None:
                 self.configuration = self._log.get_point(entry.index).configuration
-            if self._unapplied and self._unapplied[0].index == entry.index:
+            while self._unapplied and self._unapplied[0].index <= entry.index:
                 proposal = self._unapplied.popleft()
-                proposal.result = result
+                proposal.result = results[proposal.index - first_index]
                 if proposal.needs_copies:
                     self._awaiting_durability.append(proposal)
                 else:
                     proposal.resolve_future()
         while self._awaiting_durability and self._awaiting_durability[0].is_finished():
             self._awaiting_durability.popleft().resolve_future()
+
+    def _list_next_entries(self) -> list[Entry]:
+        """Return the committed entries of one batch, and add their cost. A configuration ends it."""
+        index, term, digest = self.applied_index, self._applied_term, self._applied_digest
+        entries, log, cost = [], self._log, 0
+        while index < log.commit_index and cost < _MAX_COST_PER_BATCH:
+            entries.append(entry := log.get_entry(index + 1))
+            check_succession(entry, index, term, digest)
+            index, term, digest = entry.index, entry.term, entry.digest
+            cost += _ENTRY_COST + get_decompressed_size(entry.command)
+            if entry.members is not None:
+                break
+        self.replay_cost += cost
+        return entries
 
     def fail_stale_proposals(self, leader: Leader | None) -> None:
         """Call before `apply_batch`: another leader may have reused the index of a proposal."""

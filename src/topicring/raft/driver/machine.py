@@ -36,8 +36,11 @@ class StateMachine(Protocol[State]):
     def discard_entries(self, first_index: int) -> None:
         """Forget the tracked entries from `first_index` on, which have left the log."""
 
-    def apply_entry(self, entry: Entry) -> object:
-        """Apply the next committed entry, of any kind. The result goes to its proposer."""
+    def apply_entries(self, entries: Sequence[Entry]) -> Sequence[object]:
+        """Apply one or more of the first of the next committed `entries`, which are of any kind.
+
+        Return the result of each applied one, which goes to its proposer.
+        """
 
     def estimate_size(self) -> StateSize:
         """Return the size of the applied state, cheaply."""

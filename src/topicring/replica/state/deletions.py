@@ -26,7 +26,7 @@ class RecentDeletions:
         self._indices: dict[str | GroupId, int] = {}  # In ascending order of the index.
 
     def record_entry(self, index: int) -> None:
-        """Call for every entry, before `record_command`."""
+        """Call for the first applied entry, or for every one, before `record_command`."""
         if self._floor is None:
             self._floor = index - 1
 
@@ -66,14 +66,15 @@ def find_affected_names(state: RangeState, command: DecodedCommand) -> Iterable[
         return (state.incoming.handoff.source.group_id,)
     if not isinstance(command, Write) or command.rows is not None:
         return ()
-    if command.publisher is not None:
-        return (command.publisher,)
-    if publishers := [
-        request.publisher for request in command.requests if request.publisher is not None
-    ]:
-        return publishers  # A MergedWrite has no deletions of both publishers and administrators.
-    # An administrator deletes anyone's.
-    return dict.fromkeys(state.table.select_keys(command.keys).gather_publishers())
+    if is_administrator_deletion(command):  # It deletes anyone's rows.
+        return dict.fromkeys(state.table.select_keys(command.keys).gather_publishers())
+    requests = command.requests or (command,)
+    return [request.publisher for request in requests if request.publisher is not None]
+
+
+def is_administrator_deletion(write: Write) -> bool:
+    """A `MergedWrite` has no deletions of both publishers and administrators."""
+    return write.rows is None and (write.requests or (write,))[0].publisher is None
 
 
 def may_change_deletions(pending: Iterable[DecodedCommand]) -> bool:

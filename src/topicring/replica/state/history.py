@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 from topicring.index.key_index import hash_keys
 from topicring.model.request_id import ISSUE_TIME_BYTES, get_issue_time_ms
-from topicring.protocol.commands import MergedRequest, Write
+from topicring.protocol.commands import Write
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.protocol.request_records import (
     RECORD_ROW_BYTES,
@@ -35,7 +35,13 @@ from topicring.protocol.request_records import (
 )
 from topicring.replica.state import record_run
 from topicring.replica.state.history_capture import CapturedRun, HistoryCapture, decode_runs
-from topicring.replica.state.record_run import BlockLocation, KeyRecords, RecordBlock, RecordRun
+from topicring.replica.state.record_run import (
+    BlockLocation,
+    KeyRecords,
+    Part,
+    RecordBlock,
+    RecordRun,
+)
 from topicring.storage.errors import CorruptDataError
 from topicring.storage.files import Content, StoredFile
 
@@ -57,6 +63,9 @@ MAX_EVICTIONS_PER_COMMAND = 1024
 MAX_EVICTED_SPANS = 16
 
 _Part = tuple[RecordRun, int]
+# The last issue time that it may evict, its most requests, and the request count and the row count
+# that later writes have already added.
+_Eviction = tuple[int, int, int, int]
 
 
 class RequestHistory:
@@ -93,7 +102,7 @@ class RequestHistory:
                 if request_key >= oldest_key:
                     if not run.request_keys:
                         history._runs.append(run)
-                    history._add_part(run, request_key, parts.rows.slice(*span))
+                    history._add_parts(run, [(request_key, *parts.rows.slice(*span), 0)])
             if is_sealed:
                 run.seal(block if lost_requests is None else None)
                 history._newest_sealed_key = history._newest_key
@@ -239,37 +248,53 @@ class RequestHistory:
         for run in self._runs:
             run.clear_change_indices()
 
-    def record_outcomes(
-        self, write: Write, outcomes: bytes, log_index: int, is_new_request: bool = False
-    ) -> None:
-        """Record a write of keys that its request has no record of, and evict as it permits.
+    def count_new_writes(self, writes: Iterable[Write]) -> int:
+        """Return a number of the first `writes` whose requests are all new at their turn.
 
-        `is_new_request` saves a lookup, if `find_outcomes` has returned None.
+        A request is new if it is not expired, and its id has no record in any scope. The result is
+        0 only if that fails for the first write. It ends before a request that an earlier write's
+        eviction could concern, so `record_outcomes` may add all records before it evicts any.
         """
-        rows = RecordRows(write.keys, outcomes, write.get_digests())
-        change_index = log_index if write.changes_keys else 0
-        self._add_part(self._get_open_run(), write.request_key, rows, change_index, is_new_request)
-        self.evict_records_after(write)
+        count, prefixes = 0, set()
+        # No later time is expired, also after the evictions of the counted writes.
+        last_time_ms = self.evicted_spans[-1][1] if self.evicted_spans else -1
+        for write in writes:
+            for request in write.requests or (write,):
+                prefix = request.request_key[:SCOPE_OFFSET]
+                issue_time = prefix[:ISSUE_TIME_BYTES]
+                may_expire = issue_time <= self.floor or int.from_bytes(issue_time) <= last_time_ms
+                if (
+                    prefix in prefixes
+                    or (may_expire and (count or self.is_expired(prefix)))
+                    or (prefix <= self._newest_key and self._find_parts(prefix))
+                ):
+                    return count
+                prefixes.add(prefix)
+            if write.last_issue_time_ms is None:  # Above the hard limits, it evicts any record.
+                return count or 1
+            count += 1
+            if write.last_issue_time_ms > last_time_ms:
+                last_time_ms = write.last_issue_time_ms
+        return count
 
-    def are_requests_new(self, requests: Sequence[MergedRequest]) -> bool:
-        """Return whether their ids differ, and none is expired or has a record in any scope."""
-        prefixes = {request.request_key[:SCOPE_OFFSET] for request in requests}
-        return len(prefixes) == len(requests) and not any(
-            self._find_parts(prefix) or self.is_expired(prefix) for prefix in prefixes
-        )
+    def record_outcomes(self, writes: Sequence[Write], parts: Sequence[Part], is_new: bool) -> None:
+        """Add the `parts` of `writes`, one for each request, and evict as each write permits.
 
-    def add_request(self, request_key: bytes, rows: RecordRows, change_index: int) -> None:
-        """Record a request for which `are_requests_new` holds."""
-        self._add_part(self._get_open_run(), request_key, rows, change_index, is_new_request=True)
-
-    def evict_records_after(self, write: Write) -> None:
-        """Evict as `write`, which has just been recorded, permits."""
-        max_count = MAX_EVICTIONS_PER_WRITE + len(write.requests)
-        last_issue_time_ms, is_strict = write.last_issue_time_ms, True
-        if last_issue_time_ms is None:  # A command of protocol version 4.
-            last_issue_time_ms = get_issue_time_ms(write.request_key) - RETENTION_MS
-            is_strict = False
-        self._evict_records(last_issue_time_ms, max_count, is_strict)
+        Either `count_new_writes` has counted them, which `is_new` states, or there is one write,
+        of keys that its request has no record of.
+        """
+        self._add_parts(self._get_open_run(), parts, is_new)
+        if self.request_count <= SOFT_REQUEST_LIMIT and self.row_count <= SOFT_ROW_LIMIT:
+            return
+        evictions, request_count, row_count = [], 0, 0
+        for write in reversed(writes):
+            if (last_time_ms := write.last_issue_time_ms) is None:  # Of protocol version 4.
+                last_time_ms = get_issue_time_ms(write.request_key) - RETENTION_MS
+            max_count = MAX_EVICTIONS_PER_WRITE + len(write.requests)
+            evictions.append((last_time_ms, max_count, request_count, row_count))
+            request_count += len(write.requests) or 1
+            row_count += write.row_count
+        self._evict_records(reversed(evictions), writes[0].last_issue_time_ms is not None)
 
     def import_records(self, records: dict[bytes, bytes]) -> None:
         """Add results of `HistoryCapture.export_records`. A row that is recorded already stays."""
@@ -283,17 +308,15 @@ class RequestHistory:
                     is_new[recorded.key_indices] = False
                 rows = rows.select(is_new)
             if rows.keys:
-                self._add_part(self._get_open_run(), request_key, rows)
+                self._add_parts(self._get_open_run(), [(request_key, *rows, 0)])
 
     def has_excess_until(self, last_issue_time_ms: int) -> bool:
         """Return whether the records exceed the soft limits, and the oldest is at most this new."""
-        return (
-            self._exceeds_limits(SOFT_REQUEST_LIMIT, SOFT_ROW_LIMIT)
-            and get_issue_time_ms(self._oldest_key) <= last_issue_time_ms
-        )
+        has_excess = self.request_count > SOFT_REQUEST_LIMIT or self.row_count > SOFT_ROW_LIMIT
+        return has_excess and get_issue_time_ms(self._oldest_key) <= last_issue_time_ms
 
     def evict_records_until(self, last_issue_time_ms: int, is_strict: bool) -> None:
-        self._evict_records(last_issue_time_ms, MAX_EVICTIONS_PER_COMMAND, is_strict)
+        self._evict_records([(last_issue_time_ms, MAX_EVICTIONS_PER_COMMAND, 0, 0)], is_strict)
 
     def _find_parts(self, prefix: bytes) -> list[_Part]:
         """Return the parts whose request key starts with `prefix`."""
@@ -319,19 +342,16 @@ class RequestHistory:
         self._runs.append(run := RecordRun())
         return run
 
-    def _add_part(
-        self,
-        run: RecordRun,
-        request_key: bytes,
-        rows: RecordRows,
-        change_index: int = 0,
-        is_new_request: bool = False,
-    ) -> None:
-        is_new_request = is_new_request or not self._find_own_parts(request_key)
-        run.add_part(request_key, rows, change_index)
-        self._oldest_key = min(self._oldest_key or request_key, request_key)
-        self._newest_key = max(self._newest_key, request_key)
-        self._add_usage(request_key[SCOPE_OFFSET:], is_new_request, len(rows.outcomes))
+    def _add_parts(self, run: RecordRun, parts: Sequence[Part], is_new: bool = False) -> None:
+        """No two of `parts` have one request key. If `is_new`, none has a record."""
+        for request_key, _, outcomes, _, _ in parts:
+            is_first_part = is_new or not self._find_own_parts(request_key)
+            self._add_usage(request_key[SCOPE_OFFSET:], is_first_part, len(outcomes))
+        run.add_parts(parts)
+        if run.oldest_key < self._oldest_key or not self._oldest_key:
+            self._oldest_key = run.oldest_key
+        if run.newest_key > self._newest_key:
+            self._newest_key = run.newest_key
 
     def _add_usage(self, scope: bytes, request_count: int, row_count: int) -> None:
         self.request_count += request_count
@@ -342,36 +362,37 @@ class RequestHistory:
         else:
             del self._usage[scope]
 
-    def _can_evict_oldest(self, last_issue_time_ms: int, is_strict: bool) -> bool:
-        return self.has_excess_until(last_issue_time_ms) or (
-            not is_strict
-            and self._exceeds_limits(SOFT_REQUEST_LIMIT, SOFT_ROW_LIMIT)
-            and self._exceeds_limits(HARD_REQUEST_LIMIT, HARD_ROW_LIMIT)
-        )
-
-    def _evict_records(self, last_issue_time_ms: int, max_count: int, is_strict: bool) -> None:
+    def _evict_records(self, evictions: Iterable[_Eviction], is_strict: bool) -> None:
         """Evict whole requests, in the order of their keys."""
-        if not self._can_evict_oldest(last_issue_time_ms, is_strict):
-            return
-        heap = sorted((run.oldest_key, index) for index, run in enumerate(self._runs))
-        for _ in range(max_count):
-            request_key, row_count = self._oldest_key, 0
-            while heap and heap[0][0] == request_key:
-                run = self._runs[index := heapq.heappop(heap)[1]]
-                row_count += run.evict_oldest_part()
-                if run.oldest_key:
-                    heapq.heappush(heap, (run.oldest_key, index))
-                else:
-                    self.dropped_change_index = max(
-                        self.dropped_change_index, run.last_change_index
-                    )
-            self._oldest_key = heap[0][0] if heap else b""
-            self._add_usage(request_key[SCOPE_OFFSET:], -1, -row_count)
-            self._add_evicted_time(get_issue_time_ms(request_key))
-            if not self._can_evict_oldest(last_issue_time_ms, is_strict):
-                break
-        if len(heap) < len(self._runs):
+        heap: list[tuple[bytes, int]] | None = None  # Each run's oldest key, and its index.
+        for last_time_ms, max_count, later_request_count, later_row_count in evictions:
+            while max_count and (
+                self.request_count - later_request_count > SOFT_REQUEST_LIMIT
+                or self.row_count - later_row_count > SOFT_ROW_LIMIT
+            ):
+                time_ms = int.from_bytes(self._oldest_key[:ISSUE_TIME_BYTES])
+                if time_ms > last_time_ms and (is_strict or not self._exceeds_hard_limits()):
+                    break
+                if heap is None:
+                    heap = sorted([(run.oldest_key, i) for i, run in enumerate(self._runs)])
+                self._evict_oldest_request(heap)
+                self._add_evicted_time(time_ms)
+                max_count -= 1
+        if heap is not None and len(heap) < len(self._runs):
             self._runs = [run for run in self._runs if run.oldest_key]
+
+    def _evict_oldest_request(self, heap: list[tuple[bytes, int]]) -> None:
+        request_key, row_count = self._oldest_key, 0
+        while heap and heap[0][0] == request_key:
+            run = self._runs[index := heap[0][1]]
+            row_count += run.evict_oldest_part()
+            if run.oldest_key:
+                heapq.heapreplace(heap, (run.oldest_key, index))
+            else:
+                heapq.heappop(heap)
+                self.dropped_change_index = max(self.dropped_change_index, run.last_change_index)
+        self._oldest_key = heap[0][0] if heap else b""
+        self._add_usage(request_key[SCOPE_OFFSET:], -1, -row_count)
 
     def _add_evicted_time(self, time_ms: int) -> None:
         spans = self.evicted_spans
@@ -380,8 +401,8 @@ class RequestHistory:
         else:
             self.add_evicted_spans([(time_ms, time_ms)])
 
-    def _exceeds_limits(self, request_limit: int, row_limit: int) -> bool:
-        return self.request_count > request_limit or self.row_count > row_limit
+    def _exceeds_hard_limits(self) -> bool:
+        return self.request_count > HARD_REQUEST_LIMIT or self.row_count > HARD_ROW_LIMIT
 
 
 def _select_matching_parts(parts: list[_Part], write: Write) -> list[_Part]:

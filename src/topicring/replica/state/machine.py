@@ -1,7 +1,8 @@
 """The state machine behind a group's log: the applied state, and the commands still pending."""
 
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from typing import cast
 
 import msgspec
 
@@ -26,7 +27,11 @@ from topicring.protocol.steps import Adopt, Release, SourceStep
 from topicring.replica.directory import Directory
 from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
 from topicring.replica.state.captured_writes import CapturedWrites
-from topicring.replica.state.deletions import RecentDeletions, find_affected_names
+from topicring.replica.state.deletions import (
+    RecentDeletions,
+    find_affected_names,
+    is_administrator_deletion,
+)
 from topicring.replica.state.pending import PendingCommands
 from topicring.replica.state.pending_keys import PendingKeyIndex
 from topicring.replica.state.range_state import RangeState
@@ -89,10 +94,30 @@ class RangeMachine:
             self.pending_commands = PendingCommands(self.pending.values())
         return self.pending_commands
 
+    def apply_entries(self, entries: Sequence[Entry]) -> Sequence[object]:
+        """Apply a run of new writes in one step, or else the first entry."""
+        first_index, state = entries[0].index, self.state
+        last_index = min(entries[-1].index, self.get_acknowledged_index())
+        if not (count := state.count_new_writes(self._iterate_writes(first_index, last_index))):
+            return [self.apply_entry(entries[0])]
+        self._begin_entry(first_index)
+        indices = range(first_index, first_index + count)
+        writes = cast(list[Write], list(map(self.pending.pop, indices)))
+        self.pending_commands, state.last_write_index = None, indices[-1]
+        if self.unacknowledged:
+            self._prune_unacknowledged()
+        results = state.apply_new_writes(writes, first_index)
+        for index, write, result in zip(indices, writes, results):  # noqa: B905
+            if self.captured_writes is not None:
+                self.captured_writes.add_write(write)
+            if write.rows is None:
+                names = find_affected_names(state, write)
+                self.recent_deletions.record_command(index, write, result, names)
+            self._on_command(write)
+        return results
+
     def apply_entry(self, entry: Entry) -> object:
-        if self._change_floor is None:
-            self._change_floor = entry.index - 1
-        self.recent_deletions.record_entry(entry.index)
+        self._begin_entry(entry.index)
         if not entry.command:
             return None
         command, self.pending_commands = self.pending.pop(entry.index), None
@@ -123,6 +148,19 @@ class RangeMachine:
         """Return the writes after the snapshot that are applied, and may be on under 3 disks."""
         self._prune_unacknowledged()
         return list(filter(None, self.unacknowledged.values()))
+
+    def _begin_entry(self, index: int) -> None:
+        if self._change_floor is None:
+            self._change_floor = index - 1
+        self.recent_deletions.record_entry(index)
+
+    def _iterate_writes(self, first_index: int, last_index: int) -> Iterator[Write]:
+        """It ends at an administrator's deletion, whose rows must be looked up just before it."""
+        for index in range(first_index, last_index + 1):
+            write = self.pending.get(index)
+            if type(write) is not Write or is_administrator_deletion(write):
+                return
+            yield write
 
     def _prune_unacknowledged(self) -> None:
         limit = self.get_acknowledged_index()
@@ -183,7 +221,7 @@ class RangeMachine:
 
 def apply_command(state: RangeState, command: DecodedCommand, index: int) -> object:
     if isinstance(command, Write):
-        return (state.apply_merged_write if command.requests else state.apply_write)(command, index)
+        return state.apply_write(command, index)
     if isinstance(command, Annotation):
         if isinstance(command, StopGrants):
             state.stop_grants = command.grants

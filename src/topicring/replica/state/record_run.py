@@ -6,9 +6,10 @@ themselves are in its `RecordBlock`, which a checkpoint moves to a file.
 """
 
 import bisect
+import functools
 import struct
 from array import array
-from collections.abc import Iterator
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -18,7 +19,7 @@ from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 from topicring.curve.interval import KEY_BYTES
 from topicring.index.key_index import ENTRY_BYTES, KeyHashes, KeyIndex, hash_keys
-from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES, get_issue_time_ms
+from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES
 from topicring.protocol.request_records import (
     DIGEST_BYTES,
     SCOPE_OFFSET,
@@ -39,6 +40,7 @@ ROW_BLOCK_BYTES = KEY_BYTES + 1 + DIGEST_BYTES
 PART_BLOCK_BYTES = 32
 
 _PART_FORMAT = struct.Struct("<qqII?")
+_STOPS_FORMAT = struct.Struct("<16xI21xI")  # Of two consecutive parts.
 _PART = np.dtype(
     [
         ("issue_time_ms", "<i8"),
@@ -50,6 +52,10 @@ _PART = np.dtype(
     ]
 )
 _DELETION_KIND = ord("d")
+
+
+# Its request key, the columns of `RecordRows`, and its `change_index`. A class would cost more.
+Part = tuple[bytes, bytes, bytes, bytes, int]
 
 
 class KeyRecords(NamedTuple):
@@ -122,25 +128,29 @@ class RecordRun:
         return 0 if isinstance(source, BlockLocation) else len(source)
 
     def add_part(self, request_key: bytes, rows: RecordRows, change_index: int = 0) -> None:
+        self.add_parts([(request_key, *rows, change_index)])
+
+    def add_parts(self, parts: Iterable[Part]) -> None:
         request_keys, order = self.request_keys, self._order
-        self._keys += rows.keys
-        self._outcomes += rows.outcomes
-        self._digests += rows.digests
-        self._parts += _PART_FORMAT.pack(
-            get_issue_time_ms(request_key),
-            change_index,
-            len(self._outcomes),
-            hash_scope(request_key[SCOPE_OFFSET:]),
-            request_key[REQUEST_ID_BYTES] == _DELETION_KIND,
-        )
-        request_keys.append(request_key)
-        if request_key > self.newest_key:
-            self.newest_key = request_key
-            order.append(len(request_keys) - 1)
-        else:
-            bisect.insort(order, len(request_keys) - 1, key=request_keys.__getitem__)
+        for request_key, keys, outcomes, digests, change_index in parts:
+            self._keys += keys
+            self._outcomes += outcomes
+            self._digests += digests
+            self._parts += _PART_FORMAT.pack(
+                int.from_bytes(request_key[:ISSUE_TIME_BYTES]),
+                change_index,
+                len(self._outcomes),
+                hash_scope(request_key[SCOPE_OFFSET:]),
+                request_key[REQUEST_ID_BYTES] == _DELETION_KIND,
+            )
+            request_keys.append(request_key)
+            if request_key > self.newest_key:
+                self.newest_key = request_key
+                order.append(len(request_keys) - 1)
+            else:
+                bisect.insort(order, len(request_keys) - 1, key=request_keys.__getitem__)
+            self.last_change_index = change_index or self.last_change_index
         self.oldest_key = request_keys[order[0]]
-        self.last_change_index = change_index or self.last_change_index
 
     def encode_block(self) -> bytes:
         rows = RecordRows(self._keys, self._outcomes, self._digests)  # type: ignore[arg-type]
@@ -166,22 +176,25 @@ class RecordRun:
         np.frombuffer(self._parts, _PART)["change_index"] = self.last_change_index = 0
 
     def count_rows(self, part: int) -> int:
-        return self._get_stop(part) - (part and self._get_stop(part - 1))
+        if not part:
+            return int(_PART_FORMAT.unpack_from(self._parts)[2])
+        start, stop = _STOPS_FORMAT.unpack_from(self._parts, (part - 1) * _PART_FORMAT.size)
+        return int(stop - start)
 
-    def find_parts(self, prefix: bytes) -> Iterator[int]:
-        """Yield the parts whose request key starts with `prefix`."""
+    def find_parts(self, prefix: bytes) -> "array[int]":
+        """Return the parts whose request key starts with `prefix`."""
         request_keys, order = self.request_keys, self._order
-        position = bisect.bisect_left(order, prefix, key=request_keys.__getitem__)
-        while position < len(order) and request_keys[order[position]].startswith(prefix):
-            yield order[position]
-            position += 1
+        start = stop = bisect.bisect_left(order, prefix, key=request_keys.__getitem__)
+        while stop < len(order) and request_keys[order[stop]].startswith(prefix):
+            stop += 1
+        return order[start:stop]
 
     def find_records(self, keys: KeyHashes, parts: list[int] | None = None) -> KeyRecords | None:
         """Return the rows that have one of `keys`, in `parts` or in all. None if there is none."""
         self._update_index()
         if not len(matches := self._index.find_keys(keys)):
             return None
-        # No local holds a view: a frame that outlives the call would stop `add_part` from resizing.
+        # No local holds a view: a frame that outlives the call would keep the columns' sizes fixed.
         part_numbers = np.frombuffer(self._parts, _PART)["stop"].searchsorted(
             matches[:, 1], "right"
         )
@@ -194,10 +207,6 @@ class RecordRun:
         part_rows = np.frombuffer(self._parts, _PART)[part_numbers]
         return KeyRecords(key_indices, outcomes, digests, part_rows)
 
-    def _get_stop(self, part: int) -> int:
-        stop: int = _PART_FORMAT.unpack_from(self._parts, part * _PART_FORMAT.size)[2]
-        return stop
-
     def _update_index(self) -> None:
         if len(self._index) < len(self._outcomes):
             self._index.append_keys(hash_keys(bytes(self._keys[len(self._index) * KEY_BYTES :])))
@@ -209,6 +218,7 @@ def compute_fingerprint(request_key: bytes) -> bytes:
     return (request_key[:ISSUE_TIME_BYTES] + digest)[:FINGERPRINT_BYTES]
 
 
+@functools.lru_cache(maxsize=256)
 def hash_scope(scope: bytes) -> int:
     """Return 0 for the empty scope. A collision only refuses a late write."""
     return xxh3_64_intdigest(scope) & 0xFFFF_FFFF | 1 if scope else 0
