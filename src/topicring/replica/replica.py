@@ -75,6 +75,7 @@ class Replica:
             lambda: self.is_serving_queries,
             lambda: context.counters.search_count,
             self.has_spare_space,
+            lambda: self.log.is_standby,
         )
         self.machine = RangeMachine(context.manifest, context.directory, self._record_command)
         self.log = ReplicatedLog(

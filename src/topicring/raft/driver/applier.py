@@ -98,7 +98,7 @@ class Applier:
             self._awaiting_durability.popleft().resolve_future()
 
     def _list_next_entries(self) -> list[Entry]:
-        """Return the committed entries of one batch, and add their cost. A configuration ends it."""
+        """Return one batch of committed entries, and add its cost. A configuration ends it."""
         index, term, digest = self.applied_index, self._applied_term, self._applied_digest
         entries, log, cost = [], self._log, 0
         while index < log.commit_index and cost < _MAX_COST_PER_BATCH:
