@@ -108,6 +108,7 @@ class RangeMachine:
             self._prune_unacknowledged()
         results = state.apply_new_writes(writes, first_index)
         for index, write, result in zip(indices, writes, results):  # noqa: B905
+            self.pending_keys.remove_write(index, write)
             if self.captured_writes is not None:
                 self.captured_writes.add_write(write)
             if write.rows is None:
