@@ -93,8 +93,11 @@ async def test_only_frequent_writes_open_a_link_to_the_leader(controller):
         controller.get_voters(controller.get_group_ids()[0])[0],
         controller.exchange.nodes,
     )
+    voters = controller.get_voters(controller.get_group_ids()[1])  # The leader may dial these.
     entry = next(
-        node for node in nodes.values() if not node.peer.endpoint.is_connected(leader.info)
+        node
+        for node in nodes.values()
+        if node not in voters and not node.peer.endpoint.is_connected(leader.info)
     )
     for interval in (2 * RELAYED_WRITE_INTERVAL, 1):
         for _ in range(MAX_RELAYED_WRITES + 1):

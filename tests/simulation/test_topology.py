@@ -64,6 +64,11 @@ async def test_requests_and_an_election_open_no_link(exchange):
     for node in exchange.nodes.values():
         names = {peer.name for partners in get_partners(node).values() for peer in partners}
         names.update(member.peer.name for member in node.peer.gossip.local_members)
+        names.update(  # A substitute is the partner of more peers than are its own partners.
+            other.name
+            for other in exchange.nodes.values()
+            if any(node.info in partners for partners in get_partners(other).values())
+        )
         assert names.issuperset(peer.name for peer in node.peer.endpoint.get_connected_peers())
     new_links, _ = await run_requests_and_election(exchange)
     assert not new_links
@@ -115,7 +120,10 @@ async def test_requests_to_a_range_without_a_quorum_open_few_links(exchange):
 @run_on_stable_ring
 async def test_peer_that_is_cut_off_from_a_group_reaches_it_through_a_sibling(exchange):
     node = next(iter(exchange.nodes.values()))
-    record, partners = next(iter(get_partners(node).items()))
+    record = next(iter(get_partners(node)))
+    # Its own partners, and those members that have it as their substitute.
+    partners = [m.peer for m in record.members if node.peer.endpoint.is_connected(m.peer)]
+    assert partners
     names = frozenset(member.peer.name for member in record.members)
     partition = Partition(frozenset({node.name}), names)
     exchange.fabric.add_partition(partition)
