@@ -62,11 +62,25 @@ def _is_surplus_worker(name, peers, group_count):
     )
 
 
+def _is_caught_up(replica, newest):
+    """A standby member may always lack the last row check, but no change of rows or members."""
+    if replica.log.last_index == replica.log.applied_index == newest.log.applied_index:
+        return True
+    if not replica.log.is_standby or replica.log.last_index > newest.log.applied_index:
+        return False
+    states = [
+        (r.log.configuration.index, r.state.generation, r.state.last_write_index, r.state.handoff)
+        for r in (replica, newest)
+    ]
+    return states[0] == states[1]
+
+
 def _find_group_reason(replicas, peers):
     expected_voter_count = min(VOTER_COUNT, len(set(map(get_credential_name, peers))))
-    log, state = replicas[0].log, replicas[0].state
+    newest = max(replicas, key=lambda replica: replica.log.applied_index)
+    log, state = newest.log, newest.state
     indices = [replica.log.applied_index for replica in replicas]
-    if any(replica.log.last_index != min(indices) for replica in replicas):
+    if not all(_is_caught_up(replica, newest) for replica in replicas):
         return f"has unapplied entries: applied indices are {indices}"
     if state.outgoing is not None or state.incoming is not None:
         return f"has a handoff pending: outgoing={state.outgoing}, incoming={state.incoming}"
