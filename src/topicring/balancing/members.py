@@ -81,14 +81,18 @@ class MemberQuotas:
         self.for_surge: list[int] = []
         self.for_load: list[int] = []
         self.retained: list[int] = []
-        for rate, size_quota in zip(rates, self.for_size, strict=True):
+        for record, rate, size_quota in zip(view.records, rates, self.for_size, strict=True):
             deviation = math.sqrt(rate)  # The uncertainty of a measured rate.
+            self.retained.append(compute_quota(rate + deviation, DONOR_QUERY_RATIO, size_quota))
+            if record.load.standby_ids:  # They become readers without a copy or a handshake.
+                self.for_surge.append(size_quota)
+                self.for_load.append(size_quota)
+                continue
             is_hot = rate - deviation > HOT_RANGE_RATIO * mean_rate * mean_count
             ratio = HOT_QUERY_RATIO if is_hot else ORDINARY_QUERY_RATIO
             self.for_surge.append(compute_quota(rate - deviation, SURGE_QUERY_RATIO, size_quota))
             margin = deviation * (STOP_MARGIN if are_members_moving else START_MARGIN)
             self.for_load.append(compute_quota(rate - margin, ratio, size_quota))
-            self.retained.append(compute_quota(rate + deviation, DONOR_QUERY_RATIO, size_quota))
         # A leader sends each row to every member, even to those that a later split takes.
         max_piece_count = MAX_PIECE_COUNT if view.has_data else math.inf
         self.even = [math.ceil(mean_count * min(count, max_piece_count)) for count in pieces]

@@ -56,6 +56,9 @@ class MemberState:
     is_lagging: bool = False
     is_tolerated: bool = False  # See `tolerate_saturated_voter`.
     is_unsuitable: bool = False  # For its capacity, it should not vote in this group.
+    is_standby: bool = False
+    is_ready_for_reads: bool = True
+    search_rate: float = 0.0
 
     @property
     def is_reachable(self) -> bool:
@@ -309,6 +312,7 @@ def _list_possible_voters(candidates: Iterable[Member], voters: Iterable[Member]
 
 
 def _choose_addition(staying: Sequence[Member], candidates: Sequence[MemberState]) -> Member:
+    candidates = sorted(candidates, key=lambda state: state.is_standby)  # A reader lacks no entry.
     eligible = (
         [state.member for state in candidates if state.is_proven]
         or [state.member for state in candidates if not state.member.peer.avoids_voting]

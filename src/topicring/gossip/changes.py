@@ -11,20 +11,22 @@ RATE_NOISE = 5.0  # With the tolerance, over 5 deviations of a Poisson rate in a
 
 
 def is_member_change(old: RangeRecord | None, new: RangeRecord) -> bool:
-    """Return whether the keys, the members or those that are reachable differ."""
+    """Return whether the keys, the members, the reachable ones or the substitutes differ."""
     return (
         old is None
         or old.version[:2] != new.version[:2]
         or old.load.unreachable_ids != new.load.unreachable_ids
+        or old.load.substitute_ids != new.load.substitute_ids
     )
 
 
 def is_urgent_change(old: RangeRecord | None, new: RangeRecord) -> bool:
-    """Return whether the keys, members, leader or handoff differ. These change only in steps."""
+    """Return whether the keys, members, roles or handoff differ. These change only in steps."""
     return (
         old is None
         or is_member_change(old, new)
         or (old.term, old.leader_id) != (new.term, new.leader_id)
+        or old.load.standby_ids != new.load.standby_ids
         or old.load.handoff != new.load.handoff
         or old.load.leaderless_groups != new.load.leaderless_groups
     )

@@ -367,6 +367,7 @@ class RingRange(Struct, frozen=True):
     low_space_voters: list[str] = []  # Those without room for registrations.
     # The descriptors of this range's mean size that its smallest voter can hold, if that is known.
     capacity: int | None = None
+    standby: list[str] = []  # The learners that get writes in bulk, because no read needs them.
 
 
 class Ring(Struct, frozen=True):

@@ -15,6 +15,8 @@ from topicring.model.worker_names import get_credential_name
 # A majority of VOTER_COUNT is COPY_COUNT, so any 2 failures leave the data and a quorum.
 VOTER_COUNT = 5
 COPY_COUNT = 3
+# The members of each other group that a peer calls: one for a read, and one for its hedge.
+PARTNER_COUNT = 2
 # The fault model's bound on the rate error of any monotonic clock.
 MAX_CLOCK_DRIFT = 0.01
 
@@ -22,6 +24,7 @@ RingId = int
 GroupId = int
 # New for each admission to a group, so a peer with an empty disk is never an old member.
 MemberId = int
+VACANT_ID: MemberId = 0  # Of no member.
 GroupTerm = tuple[GroupId, int]
 
 
@@ -112,6 +115,11 @@ class RangeLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
     low_space_ids: tuple[MemberId, ...] = ()  # Voters within their reserve of disk or memory.
     merge_memory_bytes: int | None = None  # See `StateSize`.
     merge_disk_bytes: int | None = None
+    # Learners that answer a read only slowly. All other members are readers.
+    standby_ids: tuple[MemberId, ...] = ()
+    # Readers that take the calls for standby members. An index determines the links of its holder,
+    # and may be vacant.
+    substitute_ids: tuple[MemberId, ...] = ()
 
     def is_healthy(self, member_id: MemberId) -> bool:
         return member_id not in self.unreachable_ids and member_id not in dict(self.impairments)

@@ -12,9 +12,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from topicring.gossip.gossip import Gossip
-from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord
+from topicring.model.ring import PARTNER_COUNT, GroupId, Member, PeerInfo, RangeRecord
 from topicring.protocol.replica_messages import READ_CLOCK
-from topicring.routing.pairing import PARTNER_COUNT
 from topicring.routing.topology import Topology
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
@@ -112,6 +111,8 @@ class GatewayDialer:
         """Return the first linked members, and the due ones that would rank among those."""
         linked: list[Member] = []
         unlinked: list[PeerInfo] = []
+        if substitute_ids := record.load.substitute_ids:  # They stay readers at any load.
+            members = sorted(members, key=lambda member: member.id not in substitute_ids)
         if record.load.unreachable_ids or record.load.impairments:
             members = sorted(members, key=lambda member: not record.load.is_healthy(member.id))
         for member in members:

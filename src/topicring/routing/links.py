@@ -17,6 +17,7 @@ from topicring.gossip.gossip import Gossip
 from topicring.model.manifest import Manifest
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord, get_live_members
 from topicring.routing.gateway import GatewayDialer
+from topicring.routing.substitutes import CallerTable
 from topicring.routing.topology import Paths, Topology
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
@@ -63,6 +64,7 @@ class LinkMaintainer:
         self._topology = topology
         self._planned_revision: int | None = None
         self._partner_names: set[str] = set()  # As of the last plan for a stable ring.
+        self._callers = CallerTable(endpoint.local.name)
         self._missing: dict[PeerInfo, _MissingLink] = {}
         self._samples: deque[tuple[float, set[GroupId], int]] = deque()  # With member counts.
 
@@ -98,15 +100,20 @@ class LinkMaintainer:
         # Pairing after each change would take half of the CPU of a ring that is being founded.
         is_stable = self._is_ring_stable(records)
         all_paths: list[Paths] = []
+        own_record = self._gossip.range_map.get_record(self._gossip.local_group_id)
+        self._callers.update_groups(own_record, records)
         for record in records if is_stable else ():
             all_paths.append(self._topology.get_paths(record))
+            self._callers.add_group(record)
             if len(all_paths) % RECORDS_PER_ITERATION == 0:
                 await asyncio.sleep(0)
         siblings = self._topology.list_linked_siblings()
         if is_stable:
             self._partner_names = {name for paths in all_paths for name in paths.partner_names}
         names = self._partner_names
-        self._endpoint.pin_links(names.union(member.peer.name for member in siblings))
+        sibling_names = (member.peer.name for member in siblings)
+        # The callers of a substitute dial it, because only they know whether they need the link.
+        self._endpoint.pin_links(names.union(sibling_names, self._callers.list_names()))
 
         local_name = self._endpoint.local.name
         is_voter = any(m.is_voter and m.peer.name == local_name for m in self._gossip.local_members)

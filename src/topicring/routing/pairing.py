@@ -11,10 +11,9 @@ import math
 from collections import defaultdict
 from collections.abc import Sequence
 
-from topicring.model.ring import PeerInfo, RangeRecord, get_expected_members
+from topicring.model.ring import PARTNER_COUNT, PeerInfo, RangeRecord, get_expected_members
 from topicring.model.slots import assign_slots
 
-PARTNER_COUNT = 2
 # Links to other groups that one peer accepts, unless PARTNER_COUNT for each group exceeds this.
 LINK_BUDGET = 450
 # Capacities are multiples of 1 / CAPACITY_STEPS.

@@ -12,15 +12,14 @@ import msgspec
 
 from topicring.curve.interval import Interval
 from topicring.gossip.range_map import RangeMap, Route
-from topicring.model.ring import Member, PeerInfo, RangeRecord
-from topicring.routing.pairing import PARTNER_COUNT
+from topicring.model.ring import PARTNER_COUNT, Member, PeerInfo, RangeRecord
 from topicring.routing.topology import Paths, Topology
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.link import Link
 
 
 class Partner(msgspec.Struct, gc=False):
-    """A healthy member in this region, with an open link."""
+    """A healthy reader in this region, with an open link."""
 
     link: Link
     peer: PeerInfo
@@ -79,10 +78,15 @@ class ReplicaSelector:
         if route is None or paths is None:
             return []
         record, partners, has_all_links = route.record, [], True
-        for member in paths.linked[:PARTNER_COUNT]:
+        readers = [
+            member
+            for member in paths.linked
+            if member.peer.region == self._region
+            and member.id not in record.load.standby_ids
+            and record.load.is_healthy(member.id)
+        ]
+        for member in readers[:PARTNER_COUNT]:
             peer = member.peer
-            if peer.region != self._region or not record.load.is_healthy(member.id):
-                continue
             if (link := endpoint.get_link(peer.name)) is None:
                 has_all_links = False
                 continue
@@ -99,12 +103,13 @@ class ReplicaSelector:
         """Return the best member of `record`; None only if all are excluded."""
         endpoint, paths = self._endpoint, self._topology.get_paths(record)
 
-        def rank_member(member: Member) -> tuple[bool, bool, bool, bool, float]:
+        def rank_member(member: Member) -> tuple[float, ...]:
             peer, link = member.peer, endpoint.get_link(member.peer.name)
             lag_level = self._overload.estimate_lag_level(peer.host)
             return (
                 endpoint.is_suspected(peer) or (link is not None and link.is_overdue()),
                 not record.load.is_healthy(member.id),
+                member.id in record.load.standby_ids,
                 peer.region != self._region,
                 not endpoint.is_connected(peer),
                 endpoint.get_pending_count(peer) + lag_level,

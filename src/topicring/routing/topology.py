@@ -9,15 +9,22 @@ import msgspec
 import xxhash
 
 from topicring.gossip.gossip import Gossip
-from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord, get_expected_members
-from topicring.routing.pairing import (
+from topicring.model.ring import (
     PARTNER_COUNT,
+    GroupId,
+    Member,
+    PeerInfo,
+    RangeRecord,
+    get_expected_members,
+)
+from topicring.routing.pairing import (
     GroupLayout,
     Pairs,
     compute_capacity,
     has_same_slots,
     pair_groups,
 )
+from topicring.routing.substitutes import Substitutes
 from topicring.transport.endpoint import Endpoint
 
 
@@ -25,12 +32,14 @@ class Paths(msgspec.Struct, gc=False):
     """How this peer reaches the members of one group. It ignores health and the state of links."""
 
     record: RangeRecord  # The last one for which the other fields were found valid.
-    # The members with a direct link, the preferred one first. In this peer's own group, these are
-    # all members, starting with itself. In another group there are two as a rule, but maybe none.
+    # The members with a direct link, the preferred one first and the standby ones last. In this
+    # peer's own group, these are all members. In another there are usually 2 to 4, but maybe none.
     linked: tuple[Member, ...]
-    # The other members, those of this peer's region first. A call to one takes a further hop.
+    # The other members, those of this peer's region first among the readers. A call to one takes a
+    # further hop.
     relayed: tuple[Member, ...]
     partner_names: tuple[str, ...] = ()  # Includes absent partners. Empty for the own group.
+    paired_names: tuple[str, ...] = ()  # Those of `partner_names` that the slots determine.
     is_regional: bool = False  # Both groups have the same regions, so no pair crosses one.
     # Of a gateway without a link into the group: a linked peer that has one, by member name.
     relays: dict[str, PeerInfo] | None = None
@@ -58,7 +67,7 @@ class Topology:
         if self._revision != self._range_map.member_revision:
             self._update_position()
         paths = self._paths.get(record.group_id)
-        if paths is None or not (paths.record is record or _has_same_members(paths.record, record)):
+        if paths is None or not (paths.record is record or _has_same_roles(paths.record, record)):
             paths = self._paths[record.group_id] = self._compute_paths(record, paths)
         paths.record = record
         return paths
@@ -234,20 +243,26 @@ class Topology:
         return pair_groups(self._layout, GroupLayout(record), self._capacity, self._local.region)
 
     def _compute_paths(self, record: RangeRecord, old_paths: Paths | None) -> Paths:
-        local, members = self._local, self.rank_members(record)
+        local, members, load = self._local, self.rank_members(record), record.load
+        members.sort(key=lambda member: member.id in load.standby_ids)
         if self._is_gateway:
             return self._compute_gateway_paths(record, members)
         if self._layout and self._layout.group_id == record.group_id:
             return Paths(record, tuple(members), ())
         if old_paths and has_same_slots(old_paths.record, record):
-            names = old_paths.partner_names  # A region's absence or return changes every record.
+            paired = old_paths.paired_names  # A region's absence or return changes every record.
         else:
-            names = tuple(peer.name for peer in self._pair_with(record).get(local.name, ()))
-        linked = tuple(member for member in members if member.peer.name in names)
+            paired = tuple(peer.name for peer in self._pair_with(record).get(local.name, ()))
+        names = _add_substitutes(record, local, paired)
+        # A paired reader comes first, because one that is no substitute has no other callers.
+        linked = sorted(
+            (member for member in members if member.peer.name in names),
+            key=lambda member: (member.id in load.standby_ids, member.peer.name not in paired),
+        )
         relayed = tuple(member for member in members if member.peer.name not in names)
         regions = {member.peer.region for member in get_expected_members(record)}
         is_regional = self._layout is not None and self._layout.regions.keys() == regions
-        return Paths(record, linked, relayed, names, is_regional)
+        return Paths(record, tuple(linked), relayed, names, paired, is_regional)
 
     def _compute_gateway_paths(self, record: RangeRecord, members: list[Member]) -> Paths:
         partners = self._gateway_partners
@@ -266,29 +281,44 @@ class Topology:
                 xxhash.xxh3_64_intdigest(peer.name.encode(), self._seed ^ record.group_id),
             ),
         )
-        for targets in itertools.zip_longest(*(self._list_partners(p, record) for p in candidates)):
-            for relay, target in zip(candidates, targets, strict=True):
-                if target is not None:
-                    relays.setdefault(target.name, relay)
+        for names in itertools.zip_longest(*(self._list_partners(p, record) for p in candidates)):
+            for relay, name in zip(candidates, names, strict=True):
+                if name is not None:
+                    relays.setdefault(name, relay)
         positions = {name: position for position, name in enumerate(relays)}
         relayed.sort(key=lambda member: positions.get(member.peer.name, len(positions)))
         return Paths(record, (), tuple(relayed), relays=relays)
 
-    def _list_partners(self, peer: PeerInfo, record: RangeRecord) -> list[PeerInfo]:
+    def _list_partners(self, peer: PeerInfo, record: RangeRecord) -> Sequence[str]:
         """Return the partners that `peer`, a member of another group, has in that of `record`."""
         if (own := self._find_record(peer.name)) is None:
-            return []
+            return ()
         pairs = pair_groups(GroupLayout(own), GroupLayout(record), self._capacity, peer.region)
-        return pairs.get(peer.name, [])
+        return _add_substitutes(record, peer, tuple(p.name for p in pairs.get(peer.name, ())))
+
+
+def _add_substitutes(
+    record: RangeRecord, peer: PeerInfo, paired_names: tuple[str, ...]
+) -> tuple[str, ...]:
+    """Return the names of all partners that `peer` has in the group of `record`."""
+    if not record.load.substitute_ids:
+        return paired_names
+    substitutes = Substitutes(record).choose_partners(peer, paired_names)
+    return paired_names + tuple(p.name for p in substitutes if p.name not in paired_names)
 
 
 def _is_listed(record: RangeRecord, name: str) -> bool:
     return any(member.peer.name == name for member in record.members)
 
 
-def _has_same_members(old: RangeRecord, new: RangeRecord) -> bool:
+def _has_same_roles(old: RangeRecord, new: RangeRecord) -> bool:
     """A group's generation and configuration index determine its members."""
-    return old.generation == new.generation and old.configuration_index == new.configuration_index
+    return (
+        old.generation == new.generation
+        and old.configuration_index == new.configuration_index
+        and old.load.standby_ids == new.load.standby_ids
+        and old.load.substitute_ids == new.load.substitute_ids
+    )
 
 
 def _is_same_locally(first: GroupLayout | None, second: GroupLayout | None, region: str) -> bool:

@@ -168,6 +168,7 @@ def _describe_range(
         institutions=sorted({member.peer.institution for member in members} - {""}),
         critical_domains=find_critical_domains(voters),
         capacity=capacity,
+        standby=[m.peer.name for m in members if m.id in load.standby_ids and not m.is_voter],
     )
 
 

@@ -4,6 +4,7 @@ import asyncio
 
 import msgspec
 
+from topicring.balancing.readers import ReaderPolicy
 from topicring.gossip.gossip import Gossip
 from topicring.health.liveness import LivenessMonitor
 from topicring.membership.leadership.reconfigurator import Reconfigurator
@@ -22,12 +23,14 @@ class RecordPublisher:
         replica: Replica,
         reconfigurator: Reconfigurator,
         liveness: LivenessMonitor,
+        readers: ReaderPolicy,
     ) -> None:
         self.record: RangeRecord | None = None  # The last one published.
         self._gossip = gossip
         self._replica = replica
         self._reconfigurator = reconfigurator
         self._liveness = liveness
+        self._readers = readers
         self._sequence = 0
 
     async def run(self) -> None:
@@ -68,6 +71,8 @@ class RecordPublisher:
             impairments=tuple(impairments),
             low_space_ids=tuple(voter.id for voter in replica.space.list_low_space_voters()),
             leaderless_groups=self._liveness.leaderless_groups,
+            standby_ids=self._readers.standby_ids,
+            substitute_ids=self._readers.substitute_ids,
         )
         self._sequence += 1
         return msgspec.structs.replace(record, sequence=self._sequence, load=load)

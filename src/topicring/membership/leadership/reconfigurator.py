@@ -122,6 +122,9 @@ class Reconfigurator:
                 or (reported is not None and reported.affects_only_leaders),
                 is_lagging=health.is_lagging,
                 is_unsuitable=member.peer.name in self._unsuitable_names,
+                is_standby=health.is_standby,
+                is_ready_for_reads=health.is_ready_for_reads,
+                search_rate=health.read_rate,
             )
             states.append(state)
         return tolerate_saturated_voter(states)

@@ -4,6 +4,7 @@ from topicring.gossip.gossip import Gossip
 from topicring.health.liveness import LivenessMonitor
 from topicring.health.member_health import HealthMonitor
 from topicring.membership.leadership.publisher import RecordPublisher
+from topicring.membership.leadership.readers import ReaderManager
 from topicring.membership.leadership.rebalancer import Rebalancer
 from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.membership.leadership.stop_granter import StopGranter
@@ -27,7 +28,10 @@ class LeaderTasks:
     ) -> None:
         self.term = replica.log.term
         self.reconfigurator = Reconfigurator(context, gossip.range_map, replica)
-        self.publisher = RecordPublisher(gossip, replica, self.reconfigurator, liveness)
+        readers = ReaderManager(context, gossip.range_map, replica, self.reconfigurator)
+        self.publisher = RecordPublisher(
+            gossip, replica, self.reconfigurator, liveness, readers.policy
+        )
         self.rebalancer = Rebalancer(
             context, gossip.range_map, replica, self.reconfigurator, self.publisher
         )
@@ -43,6 +47,7 @@ class LeaderTasks:
             leadership_transfer,
         ):
             self._tasks.spawn(component.run())
+        self._tasks.spawn(readers.run(self.publisher.publish_record))
         self._tasks.spawn(replica.verifier.run_checks())
         self._tasks.spawn(evict_old_records(context.runtime, replica))
 
