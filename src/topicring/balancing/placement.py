@@ -58,7 +58,7 @@ class MemberState:
     is_unsuitable: bool = False  # For its capacity, it should not vote in this group.
     is_standby: bool = False
     is_ready_for_reads: bool = True
-    search_rate: float = 0.0
+    search_rate: float = 0.0  # A costly search counts as many.
 
     @property
     def is_reachable(self) -> bool:

@@ -17,6 +17,8 @@ from topicring.replica.meter import TIME_CONSTANT
 # Searches a second for each reader: about 5% of a core. So a reader still has slack when a crowd
 # triples the rate and the only other reader of its region fails.
 READER_SEARCH_RATE = 150.0
+# Costly searches count as one further search for each such part of their duration.
+SEARCH_DURATION = 0.0003
 # A reader becomes standby only if the others could serve this multiple of the rate.
 DEMOTION_MARGIN = 1.15
 # The trend of the smoothed rate is taken over at least this many seconds.

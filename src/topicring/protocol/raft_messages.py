@@ -100,6 +100,7 @@ class Status(_Message, frozen=True, tag=1):
     required_entry: RequiredEntry | None = None  # None from protocol version 6.
     min_clock_offset: float | None = None  # The offset that would match the last append, if higher.
     has_readers: bool = False  # A read without a lease has recently needed the latest entries.
+    read_busy_share: float = 0.0  # Seconds of costly reads in each second.
 
 
 class VoteRequest(_Message, frozen=True, tag=2):

@@ -24,7 +24,7 @@ from topicring.raft.driver.log import ReplicatedLog
 from topicring.replica.compactor import Compactor
 from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.split_rows import SplitCapture, capture_split
-from topicring.replica.meter import RateMeter
+from topicring.replica.meter import RateMeter, SearchMeter
 from topicring.replica.row_repair import RowRepairer
 from topicring.replica.sealer import Sealer
 from topicring.replica.space import SpaceMonitor
@@ -99,7 +99,7 @@ class Replica:
         self.split_capture: SplitCapture | None = None
         self._peer_name = context.endpoint.local.name
         self._on_failure = on_failure
-        self.search_meter = RateMeter(context.runtime.get_time())
+        self.search_meter = SearchMeter(context.runtime.get_time, self.log.set_read_load)
         self.growth_limit = GrowthLimit()
         self.record_limiter = RecordLimiter(context.runtime)
         self.small_batcher = WriteBatcher(context.runtime.get_time)
@@ -300,9 +300,8 @@ class Replica:
             # After a restart, the table looks idle until a leader commits the stored log again.
             if self.log.is_current():
                 self._compactor.check_idle_table()
-            self.search_meter.update_rate(self._runtime.get_time())
+            self.search_meter.update_rates()
             self.write_meter.update_rate(self._runtime.get_time())
-            self.log.read_rate = self.search_meter.rate
 
 
 async def wait_for_commit(result: asyncio.Future[object], timeout: float) -> object:

@@ -135,7 +135,7 @@ class ReplicaService:
         if self._backlogged_links:
             check_reply_backlog(self._context, replica, sender.peer, request.k, request.timeout)
         self._counters.search_count += 1
-        replica.search_meter.event_count += 1
+        replica.search_meter.count_search()
         if self._wide_searches is not None:
             return self._wide_searches.search(replica, request)
         result = read_fresh(replica, request, attempt_search)
@@ -154,7 +154,7 @@ class ReplicaService:
             hit_count = sum(query.k for query, _ in request.queries)
             check_reply_backlog(self._context, replica, sender.peer, hit_count, request.timeout)
         self._counters.search_count += len(request.queries)
-        replica.search_meter.event_count += 1  # The balancer follows calls, not one batch's burst.
+        replica.search_meter.count_search()  # The balancer follows calls, not one batch's burst.
         return self._filtered_searches.select_hits(replica, request)
 
     def _handle_scan(

@@ -19,6 +19,7 @@ from topicring.balancing.placement import (
     plan_members,
     tolerate_saturated_voter,
 )
+from topicring.balancing.readers import SEARCH_DURATION
 from topicring.balancing.spread import count_voter_slots
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
@@ -124,7 +125,7 @@ class Reconfigurator:
                 is_unsuitable=member.peer.name in self._unsuitable_names,
                 is_standby=health.is_standby,
                 is_ready_for_reads=health.is_ready_for_reads,
-                search_rate=health.read_rate,
+                search_rate=health.read_rate + health.read_busy_share / SEARCH_DURATION,
             )
             states.append(state)
         return tolerate_saturated_voter(states)

@@ -273,6 +273,7 @@ class Follower:
             monotonic_time=now,
             is_closing=is_closing,
             read_rate=local.read_rate,
+            read_busy_share=local.read_busy_share,
             released_request=lease.released_request,
             reported_impairment=local.reported_impairment,
             is_lagging=local.is_lagging,

@@ -78,8 +78,9 @@ class Progress:
         "grant", "has_readers", "heard_at", "heartbeat_round", "heartbeat_time", "incarnation",
         "incarnation_round", "is_closed", "is_deferred", "is_standby", "is_urgent", "last_request",
         "lease", "leased_request", "max_clock_offset", "member", "min_clock_offset", "monitor",
-        "needs_heartbeat", "pending_requests", "read_rate", "round", "selected_index", "sequence",
-        "standby_deadline", "stream", "sync_index", "synced_at", "synced_index", "window",
+        "needs_heartbeat", "pending_requests", "read_busy_share", "read_rate", "round",
+        "selected_index", "sequence", "standby_deadline", "stream", "sync_index", "synced_at",
+        "synced_index", "window",
     )  # fmt: skip
 
     def __init__(self, member: Member, next_index: int, lease: LeaseBound, now: float) -> None:
@@ -88,7 +89,7 @@ class Progress:
         self.is_standby = self.is_deferred = self.has_readers = False  # See standby.py.
         self.standby_deadline = math.inf  # Of a deferred member's next heartbeat.
         self.heard_at = now
-        self.read_rate = 0.0
+        self.read_rate = self.read_busy_share = 0.0
         self.lease = lease
         self.min_clock_offset: float | None = None  # Both are for the next append.
         self.max_clock_offset: float | None = None
@@ -151,7 +152,7 @@ class Progress:
         self.round = status.round
         self.is_urgent = status.is_urgent
         self.has_readers = status.has_readers
-        self.read_rate = status.read_rate
+        self.read_rate, self.read_busy_share = status.read_rate, status.read_busy_share
         self.monitor.reported_impairment = status.reported_impairment
         self.monitor.is_lagging = status.is_lagging
         self.monitor.write_age = status.write_age

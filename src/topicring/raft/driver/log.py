@@ -34,6 +34,7 @@ class MemberHealth:
     reported_impairment: Impairment | None = None
     is_lagging: bool = False
     has_closed: bool = False  # It announced its stop, and did not just fall silent.
+    read_busy_share: float = 0.0
     is_standby: bool = False
     is_ready_for_reads: bool = False  # Healthy, not standby, and leased if its group has leases.
 
@@ -162,14 +163,9 @@ class ReplicatedLog(Driver):
     def unapplied_bytes(self) -> int:
         return self._applier.count_unapplied_bytes()
 
-    @property
-    def read_rate(self) -> float:
-        """Set by the owner, and reported to the leader with each reply."""
-        return self._local.read_rate
-
-    @read_rate.setter
-    def read_rate(self, rate: float) -> None:
-        self._local.read_rate = rate
+    def set_read_load(self, rate: float, busy_share: float) -> None:
+        """Report reads a second, and the share of time in costly ones, with each later reply."""
+        self._local.read_rate, self._local.read_busy_share = rate, busy_share
 
     async def wait_for_admitting_leader(self) -> PeerInfo | None:
         """Return the next leader that addresses another id of this peer; None once admitted."""
@@ -282,6 +278,7 @@ class ReplicatedLog(Driver):
             impairment=impairment,
             peer=peer,
             read_rate=self._local.read_rate if is_own else progress.read_rate,
+            read_busy_share=(self._local if is_own else progress).read_busy_share,
             needs_snapshot=not is_own
             and leader.needs_snapshot(progress)
             and not self.entry_source.has_entries(progress.stream.next_index),

@@ -27,6 +27,7 @@ from topicring.protocol.replica_messages import (
     SelectRequest,
 )
 from topicring.replica.context import ReplicaContext
+from topicring.replica.meter import SearchMeter
 from topicring.replica.reads.cold import TIMEOUT_SHARE, convert_disk_error
 from topicring.replica.reads.freshness import read_fresh
 from topicring.replica.reads.search import find_scope, may_change_hits
@@ -59,6 +60,7 @@ class DeferredFilteredSearch:
     reply: SelectReply  # Without hits.
     view: TableView
     interval: Interval
+    meter: SearchMeter
     lease: LeaseClaim | None = None
     # Whether a write that was pending at the view's time could change the hits of a vector.
     is_affected: Callable[[bytes, FilteredHits], bool] | None = None
@@ -163,7 +165,7 @@ class FilteredSearchService:
             return may_change_hits(state, pending, vector, hits, filtered_hits.radius)
 
         return DeferredFilteredSearch(
-            reply, view, interval, is_affected=is_affected if writes else None
+            reply, view, interval, replica.search_meter, is_affected=is_affected if writes else None
         )
 
     async def _finish_search(
@@ -189,7 +191,8 @@ class FilteredSearchService:
         self._view_count += 1
         try:
             async with asyncio.timeout(deadline - self._runtime.get_time()):
-                await self._search_view(request, result)
+                with result.meter.time_search():
+                    await self._search_view(request, result)
         except TimeoutError:
             if not result.reply.hits:
                 raise OverloadedError(

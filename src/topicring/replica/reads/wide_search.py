@@ -76,7 +76,8 @@ class WideSearchService:
             frozen = await result if isinstance(result, Awaitable) else result
             if isinstance(frozen, Redirect):
                 return frozen
-            hits = HITS_DECODER.decode(await self._run_search(frozen.search, deadline))
+            with replica.search_meter.time_search():
+                hits = HITS_DECODER.decode(await self._run_search(frozen.search, deadline))
             outcome = hits, frozen.search.search.radius
             if not may_change_hits(replica.state, frozen.writes, request.vector, *outcome):
                 frozen.reply.hits, frozen.reply.lease = hits, frozen.lease

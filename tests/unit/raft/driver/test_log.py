@@ -121,10 +121,11 @@ async def test_leader_learns_a_new_address_and_the_read_rate(cluster):
     await cluster.found_group()
     cluster[3].port += 1
     await cluster[3].restart()
-    cluster[3].log.read_rate = 42.0
+    cluster[3].log.set_read_load(42.0, 0.5)
     await cluster.wait_until_converged(timeout=1.0)
     health = cluster[1].log.get_member_health(3)
     assert (health.peer, health.read_rate, health.impairment) == (cluster[3].peer, 42.0, None)
+    assert health.read_busy_share == 0.5
 
 
 @run_in_simulation

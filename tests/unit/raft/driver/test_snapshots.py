@@ -144,7 +144,7 @@ def test_only_a_complete_group_with_queries_paces_transfers(
     @run_in_simulation
     async def add_learners(cluster):
         await cluster.found_group(voter_count)
-        cluster[2].log.read_rate = read_rate
+        cluster[2].log.set_read_load(read_rate, 0.0)
         for _ in range(16):
             await cluster[1].propose(build_large_command())
         learners = await cluster.add_learners(4)
