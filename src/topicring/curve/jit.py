@@ -27,7 +27,8 @@ def compile_kernel(**options: Any) -> Callable[[F], F]:
     """Return `numba.njit` with an on-disk cache. Arithmetic is IEEE 754 unless `options` differ."""
 
     def decorate(function: F) -> F:
-        kernel = numba.njit(error_model="numpy", **options)(function)
+        # Without `_nrt`, a kernel would inherit that option from whichever caller compiles it.
+        kernel = numba.njit(error_model="numpy", **{"_nrt": True, **options})(function)
         # The setting is global, and the importing program may have kernels of its own.
         default_locators = numba.config.CACHE_LOCATOR_CLASSES
         numba.config.CACHE_LOCATOR_CLASSES = ",".join(
@@ -42,6 +43,15 @@ def compile_kernel(**options: Any) -> Callable[[F], F]:
         return cast(F, kernel)
 
     return decorate
+
+
+def compile_borrowing_kernel(**options: Any) -> Callable[[F], F]:
+    """Like `compile_kernel`, without reference counts. Only another kernel may call the result.
+
+    That caller keeps the arguments alive. numba refuses an allocation in a borrowing kernel, and an
+    array that a callee returns to it would leak.
+    """
+    return compile_kernel(_nrt=False, no_cpython_wrapper=True, no_cfunc_wrapper=True, **options)
 
 
 def bind_kernel(kernel: F, *example_arguments: object) -> F:

@@ -10,6 +10,12 @@ from tests.support.search_segments import SegmentedRows, encode_key
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.index.search.layout import BLOCK_ROWS, BRANCH_ROWS, LEAF_ROWS
 from topicring.index.search.searcher import Searcher
+from topicring.model.vectors import UNIT_NORM_TOLERANCE
+
+
+def normalize_rows(vectors):
+    vectors = np.where(np.any(vectors, axis=1, keepdims=True), np.float64(vectors), 1)
+    return vectors / np.linalg.norm(vectors, axis=1, keepdims=True)
 
 
 def measure_work(vectors, query, owners=None):
@@ -19,10 +25,14 @@ def measure_work(vectors, query, owners=None):
 
 
 @pytest.mark.parametrize("distribution", DISTRIBUTIONS)
-@pytest.mark.parametrize(("dimensions", "metric"), [(3, "l2"), (16, "cosine"), (29, "l2")])
+@pytest.mark.parametrize(
+    ("dimensions", "metric"), [(3, "l2"), (16, "l2"), (16, "cosine"), (29, "l2")]
+)
 def test_search_is_exact_across_branches_and_segments(distribution, dimensions, metric):
     rng, row_count = np.random.default_rng(dimensions), 2 * BRANCH_ROWS + 5000
     vectors = DISTRIBUTIONS[distribution](rng, (row_count + 1, dimensions))
+    if metric == "cosine":
+        vectors = normalize_rows(vectors)
     owners = rng.choice(4, row_count, p=[0.95, 0.04, 0.0099, 0.0001])
     rows = SegmentedRows(vectors[1:], metric, owners)
     for segment in rows.segments:
@@ -56,6 +66,31 @@ def test_leaf_exactly_at_the_radius_is_searched(dimensions, scale):
             assert rows.decode_hits(data) == [hit for hit in ranking if hit[0] <= radius]
 
 
+@pytest.mark.parametrize("norm", [1 - 0.9 * UNIT_NORM_TOLERANCE, 1, 1 + 0.9 * UNIT_NORM_TOLERANCE])
+@pytest.mark.parametrize("offset", [1e-7, 3e-4, 1e-3, 0.01, 0.1, 0.5, 10])
+@pytest.mark.parametrize("dimensions", [2, 16])
+def test_unit_vector_exactly_at_the_radius_is_searched(dimensions, offset, norm):
+    """The block is one point, so only the margins of the moved center let its leaves pass."""
+    rng = np.random.default_rng(0)
+    for vector in normalize_rows(rng.normal(size=(10, dimensions))):
+        rows = SegmentedRows([norm * vector], "cosine")
+        searcher = Searcher(rows.segments, is_cosine=True)
+        for query in normalize_rows(vector + offset * rng.normal(size=(20, dimensions))):
+            data = np.float32(query).tobytes()
+            [hit] = rows.rank_rows(data)
+            assert rows.decode_hits(searcher.find_nearest_rows(data, 1, hit[0], KEY_SPACE)) == [hit]
+
+
+@pytest.mark.parametrize("live_share", [0.001, 0.45, 0.55])
+def test_search_is_exact_whichever_of_marks_and_vectors_is_read_first(live_share):
+    rng = np.random.default_rng(0)
+    rows = SegmentedRows(rng.random((20_000, 16)))
+    rows.segments[0].states[rng.random(20_000) > live_share] = 0
+    searcher = Searcher(rows.segments, is_cosine=False)
+    for query in rng.random((5, 16), np.float32):
+        rows.check_searches(searcher, query.tobytes())
+
+
 def test_only_listed_rows_are_searched():
     rows = SegmentedRows(np.random.default_rng(0).random((5000, 4)))
     [segment] = rows.segments
@@ -65,7 +100,7 @@ def test_only_listed_rows_are_searched():
 
 
 def test_search_past_its_work_limit_has_no_result():
-    rows = SegmentedRows(np.random.default_rng(0).random((5000, 4)), "cosine")
+    rows = SegmentedRows(normalize_rows(np.random.default_rng(0).random((5000, 4))), "cosine")
     searcher = Searcher(rows.segments, is_cosine=True)
     assert searcher.find_nearest_rows(bytes(16), 3000, math.inf, KEY_SPACE, max_work=2000) is None
     assert 2000 < searcher.get_work() < 6000

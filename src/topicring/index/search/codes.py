@@ -25,7 +25,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from topicring.curve.jit import compile_kernel
+from topicring.curve.jit import compile_borrowing_kernel
 from topicring.index.search.layout import (
     LEAF_ROWS,
     STAGE_AXES,
@@ -60,7 +60,7 @@ class Frame(NamedTuple):
     norm_factor: int  # 2 s times the unit of the norms.
 
 
-@compile_kernel(forceinline=True)
+@compile_borrowing_kernel(forceinline=True)
 def encode_axis(
     coordinates: NDArray[np.float32],
     low: float,
@@ -81,7 +81,7 @@ def encode_axis(
         square_errors[index] += ((abs(position - code - 0.5) + _ERROR_MARGIN) * step) ** 2
 
 
-@compile_kernel(forceinline=True)
+@compile_borrowing_kernel(forceinline=True)
 def compute_frame(
     query: NDArray[np.float64],
     boxes: NDArray[np.float32],
@@ -110,7 +110,7 @@ def compute_frame(
     return Frame(square_offset, scale, 3.75 * len(query) + 1, units[0], constant, norm_factor)
 
 
-@compile_kernel(forceinline=True)
+@compile_borrowing_kernel(forceinline=True)
 def compute_score_limit(radius: float, frame: Frame) -> int:
     """Return the highest score of a row within the Euclidean `radius` of the query."""
     distance = radius + frame.error
@@ -119,7 +119,7 @@ def compute_score_limit(radius: float, frame: Frame) -> int:
     return math.floor(min(max(limit, -MAX_SCORE_LIMIT), MAX_SCORE_LIMIT))
 
 
-@compile_kernel(forceinline=True)
+@compile_borrowing_kernel(forceinline=True)
 def filter_leaves(
     codes: Words,
     norms: NDArray[np.uint8],
@@ -145,7 +145,7 @@ def filter_leaves(
     return kept_mask
 
 
-@compile_kernel(forceinline=True)
+@compile_borrowing_kernel(forceinline=True)
 def score_leaves(
     codes: Words,
     norms: NDArray[np.uint8],
@@ -169,7 +169,7 @@ def score_leaves(
     return count
 
 
-@compile_kernel(forceinline=True)
+@compile_borrowing_kernel(forceinline=True)
 def _score_row(
     codes: Words,
     norms: NDArray[np.uint8],
@@ -187,14 +187,14 @@ def _score_row(
     return np.int16(score)
 
 
-@compile_kernel(forceinline=True)
+@compile_borrowing_kernel(forceinline=True)
 def _load_factors(weights: Scores) -> Any:
     """Return the factors of both stages as tuples, which LLVM keeps in registers."""
     first = _load_stage_factors(weights, to_int64(0))
     return first, _load_stage_factors(weights, to_int64(STAGE_AXES))
 
 
-@compile_kernel(forceinline=True)
+@compile_borrowing_kernel(forceinline=True)
 def _load_stage_factors(weights: Scores, first: int) -> Any:
     return (
         _load_word_factors(weights, first),
@@ -204,7 +204,7 @@ def _load_stage_factors(weights: Scores, first: int) -> Any:
     )
 
 
-@compile_kernel(forceinline=True)
+@compile_borrowing_kernel(forceinline=True)
 def _load_word_factors(weights: Scores, first: int) -> Any:
     """A shifted word still holds the higher codes. The next factor cancels them, without masks."""
     a, b = weights[np.uint64(first)], weights[np.uint64(first + 1)]
@@ -213,7 +213,7 @@ def _load_word_factors(weights: Scores, first: int) -> Any:
     return a, np.int16(b - cells * a), np.int16(c - cells * b), np.int16(d - cells * c)
 
 
-@compile_kernel(forceinline=True)
+@compile_borrowing_kernel(forceinline=True)
 def _score_stage(codes: Words, first_word: int, factors: Any) -> np.int16:
     return np.int16(
         _score_word(codes[np.uint64(first_word)], factors[0])
@@ -223,12 +223,12 @@ def _score_stage(codes: Words, first_word: int, factors: Any) -> np.int16:
     )
 
 
-@compile_kernel(forceinline=True)
+@compile_borrowing_kernel(forceinline=True)
 def _score_word(word: np.uint16, factors: Any) -> np.int16:
     packed, (a, b, c, d) = np.int64(word), factors
     return np.int16(packed * a + (packed >> 4) * b + (packed >> 8) * c + (packed >> 12) * d)
 
 
-@compile_kernel(forceinline=True)
+@compile_borrowing_kernel(forceinline=True)
 def _score_norm(level: np.uint8, norm_factor: np.uint16) -> np.int16:
     return np.int16(np.uint16(level * norm_factor) >> 1)

@@ -8,7 +8,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from topicring.curve.jit import compile_kernel
+from topicring.curve.jit import compile_borrowing_kernel, compile_kernel
 from topicring.model.vectors import Vectors
 
 _FOUND_DTYPE = np.dtype([("row", np.int64), ("distance", np.float64)], align=True)
@@ -34,7 +34,7 @@ def convert_to_euclidean(distance: float, is_cosine: bool) -> float:
     return math.sqrt(2 * distance) if is_cosine else distance
 
 
-@compile_kernel(forceinline=True)
+@compile_borrowing_kernel(forceinline=True)
 def compute_distance(
     query: NDArray[np.float64], vectors: Vectors, row: int, is_cosine: bool
 ) -> float:
@@ -45,7 +45,7 @@ def compute_distance(
     return convert_to_distance(square_sum, is_cosine)
 
 
-@compile_kernel(forceinline=True, fastmath={"reassoc", "contract"})
+@compile_borrowing_kernel(forceinline=True, fastmath={"reassoc", "contract"})
 def may_be_within(
     query: NDArray[np.float64], vectors: Vectors, row: int, radius: float, is_cosine: bool
 ) -> bool:
@@ -57,7 +57,7 @@ def may_be_within(
     return square_sum <= (2 * radius if is_cosine else radius * radius) * _REORDERING_MARGIN
 
 
-@compile_kernel(forceinline=True)
+@compile_borrowing_kernel(forceinline=True)
 def compute_box_distances(
     query: NDArray[np.float64],
     boxes: NDArray[np.float32],

@@ -1,6 +1,11 @@
-"""The native structs of a search. A kernel call unboxes one pointer; only kernels read fields."""
+"""The native structs of a search. A kernel call unboxes one pointer; only kernels read fields.
 
-from typing import Any
+numba updates an atomic reference count for each array that a function reads from a struct or
+receives. So the inner kernels are compiled without reference counts, and borrow their arrays in a
+`Search` and a `SegmentView`. Such a kernel cannot allocate, or read a field of a struct.
+"""
+
+from typing import Any, NamedTuple
 
 import numpy as np
 from numba import from_dtype, types
@@ -26,10 +31,20 @@ HIT_DTYPE = np.dtype([("distance", np.float64), ("segment", np.int64), ("row", n
 CANDIDATE_BATCH_SIZE = 32
 MASK_BITS = 64
 
-# The arrays in a record have no reference counts, whose atomic updates cost 5% of a search.
 _SCRATCH_DTYPE = np.dtype(
     [
+        ("radius", np.float64),  # The query's, and once the heap is full, its root's distance.
+        ("after_distance", np.float64),
+        ("center_factor", np.float64),
+        ("hit_count", np.int64),
+        ("work", np.int64),
+        ("max_work", np.int64),
+        ("round_blocks", np.int64),
+        ("candidate_count", np.int64),
+        ("live_balance", np.int64),  # The live marks that were read, minus the others.
+        ("sink", np.int64),
         # Of the current branch.
+        ("center", np.float32, MAX_SHORT_DIMENSIONS),  # See `edges.move_center`.
         ("block_distances", np.float64, BRANCH_BLOCKS),
         ("sort_keys", np.int32, BRANCH_BLOCKS),
         ("siblings", np.int64, BRANCH_BLOCKS),  # Its blocks, in the order of their visits.
@@ -78,22 +93,42 @@ class SearchState(structref.StructRefProxy):  # type: ignore[misc]
 
     segments: list[SegmentState]
     is_cosine: bool
-    hit_count: int
-    radius: float  # The query's, and once the heap is full, its root's distance.
-    after_distance: float
-    work: int
-    max_work: int
-    round_blocks: int
-    candidate_count: int
-    sink: int
     query: NDArray[np.float64]
-    hits: Hits  # A max-heap of `hit_count` elements, with space for k.
+    hits: Hits  # A max-heap of `scratch.hit_count` elements, with space for k.
     after_key: NDArray[np.uint64]
 
     branch_count: int
     branches: NDArray[np.int64]  # segment << 32 | branch
     branch_distances: NDArray[np.float64]
     scratch: NDArray[Any]  # One record of _SCRATCH_DTYPE.
+
+
+class Search(NamedTuple):
+    """The fields of `state` that the inner kernels read."""
+
+    state: SearchState
+    scratch: Any  # The record itself.
+    query: NDArray[np.float64]
+    hits: Hits
+    is_cosine: bool
+
+
+class SegmentView(NamedTuple):
+    """The fields of a `SegmentState` that the inner kernels read."""
+
+    number: int  # Its `index`.
+    row_count: int
+    start_row: int
+    stop_row: int
+    boxes: NDArray[np.float32]
+    units: NDArray[np.float64]
+    row_spans: NDArray[np.uint32]
+    edges: NDArray[np.uint8]
+    codes: NDArray[np.uint16]
+    norms: NDArray[np.uint8]
+    tree_rows: NDArray[np.uint32]
+    vectors: Vectors
+    states: NDArray[np.uint8]
 
 
 @structref.register
@@ -135,14 +170,6 @@ _SEARCH_TYPE = _SearchType(
     [
         ("segments", types.ListType(_SEGMENT_TYPE)),
         ("is_cosine", types.boolean),
-        ("hit_count", types.int64),
-        ("radius", types.float64),
-        ("after_distance", types.float64),
-        ("work", types.int64),
-        ("max_work", types.int64),
-        ("round_blocks", types.int64),
-        ("candidate_count", types.int64),
-        ("sink", types.int64),
         ("query", types.float64[::1]),
         ("hits", from_dtype(HIT_DTYPE)[::1]),
         ("after_key", _KEYS_TYPE),
@@ -193,4 +220,23 @@ def append_segment(
 
 @compile_kernel()
 def get_work(state: SearchState) -> int:
-    return state.work
+    return int(state.scratch[0].work)
+
+
+@compile_kernel(forceinline=True)
+def view_segment(segment: SegmentState) -> SegmentView:
+    return SegmentView(
+        segment.index,
+        segment.row_count,
+        segment.start_row,
+        segment.stop_row,
+        segment.boxes,
+        segment.units,
+        segment.row_spans,
+        segment.edges,
+        segment.codes,
+        segment.norms,
+        segment.tree_rows,
+        segment.vectors,
+        segment.states,
+    )
