@@ -1,6 +1,7 @@
 """Damages the rows in a node's segment files."""
 
 from topicring.curve.interval import KEY_SPACE
+from topicring.index.columns import MAX_INLINE_BYTES
 from topicring.model.batch import DescriptorBatch
 from topicring.model.keys import split_keys
 from topicring.replica.row_repair import encode_readable_rows
@@ -13,9 +14,13 @@ async def list_segment_paths(node):
 
 
 def damage_row(node, fraction):
-    """Flip a bit of the payload at that fraction of the largest file, or else of its hot part."""
+    """Flip a bit at that fraction of the largest file's live payloads, or else of its hot part."""
     segment = node.replica.state.table._segments[0]
-    offset = int(fraction * (segment.cold_bytes or segment.hot_bytes))
+    arrays, offset = segment.arrays, int(fraction * segment.hot_bytes)
+    if segment.cold_bytes:
+        is_live_and_cold = (segment.states != 0) & (arrays.payload_lengths > MAX_INLINE_BYTES)
+        offsets = arrays.cold_offsets[arrays.locations[is_live_and_cold]]
+        offset = int(offsets[int(fraction * len(offsets))])
     name = segment.cold.file.ref.name
     [path] = (path for path, _ in node.drive.list_files() if path.endswith(name))
     node.drive.file_system.flip_bit(path, 8 * offset)
