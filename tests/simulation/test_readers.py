@@ -113,3 +113,13 @@ async def test_killed_leader_and_reader_are_replaced_without_a_miss(exchange):
             assert all(m.is_voter and node.peer.endpoint.is_connected(m.peer) for m in partners)
     for node in nodes:
         node.start()
+
+
+def test_nobody_is_standby_while_another_group_has_the_previous_release():
+    async def run_script(exchange):
+        exchange.older_names = {"p0"}
+        await restore_balanced_ring(exchange, LAYOUT)
+        await asyncio.sleep(60)
+        assert not any(r.load.standby_ids or r.load.substitute_ids for r in list_records(exchange))
+
+    run_scenario(LAYOUT.build_scenario(0), None, run_script)

@@ -10,6 +10,7 @@ from collections.abc import Container, Sequence
 from topicring.balancing.credentials import plan_credential_donations
 from topicring.balancing.placement import exclude_member
 from topicring.balancing.ranges import MAX_PIECE_COUNT, RangePlan
+from topicring.balancing.readers import READER_SEARCH_RATE
 from topicring.balancing.spread import Spread
 from topicring.balancing.view import RingView
 from topicring.model.manifest import MAX_GROUP_SIZE
@@ -84,7 +85,8 @@ class MemberQuotas:
         for record, rate, size_quota in zip(view.records, rates, self.for_size, strict=True):
             deviation = math.sqrt(rate)  # The uncertainty of a measured rate.
             self.retained.append(compute_quota(rate + deviation, DONOR_QUERY_RATIO, size_quota))
-            if record.load.standby_ids:  # They become readers without a copy or a handshake.
+            if record.load.standby_ids and rate <= READER_SEARCH_RATE * len(record.members):
+                # Its own standby members become readers, without a copy or a handshake.
                 self.for_surge.append(size_quota)
                 self.for_load.append(size_quota)
                 continue

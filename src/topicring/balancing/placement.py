@@ -478,4 +478,5 @@ def _rank_move(members: Sequence[Member], target: Spread, state: MemberState) ->
         target_region_count - source_region_count,
         target_host_count - source_host_count,
         state.is_healthy,  # Moving a learner that has not caught up discards no finished copy.
+        not state.is_standby,
     )

@@ -14,13 +14,15 @@ from topicring.model.impairment import Impairment
 from topicring.model.ring import PARTNER_COUNT, VACANT_ID, MemberId, RangeLoad
 from topicring.replica.meter import TIME_CONSTANT
 
-# Searches a second for each reader: about 5% of a core. So a reader still has slack when a crowd
+# Searches a second for each substitute: about 5% of a core. So it still has slack when a crowd
 # triples the rate and the only other reader of its region fails.
 READER_SEARCH_RATE = 150.0
+# Only its paired peers call a reader that is no substitute, so it relieves those by this share.
+FURTHER_READER_SHARE = 0.5
 # Costly searches count as one further search for each such part of their duration.
 SEARCH_DURATION = 0.0003
 # A reader becomes standby only if the others could serve this multiple of the rate.
-DEMOTION_MARGIN = 1.15
+DEMOTION_MARGIN = 1.1
 # The trend of the smoothed rate is taken over at least this many seconds.
 TREND_WINDOW = 3.0
 # A reader must be surplus for this long, plus the time in which peers dial new substitutes.
@@ -180,7 +182,7 @@ class ReaderPolicy:
         self, region: str, states: Sequence[MemberState], rate: float, now: float, delay: float
     ) -> list[MemberId]:
         """Readers are added at once, and removed once they have been surplus for `delay`."""
-        min_count = sum(state.member.id in self.substitute_ids for state in states)
+        substitute_count = sum(state.member.id in self.substitute_ids for state in states)
         readers, learners = [], []
         for state in states:
             if state.member.is_voter or state.member.id in self.substitute_ids:
@@ -188,7 +190,7 @@ class ReaderPolicy:
             elif not state.member.is_absent:
                 learners.append(state)
         current = [state for state in learners if state.member.id not in self._demotion_times]
-        retained_count = max(min_count, math.ceil(DEMOTION_MARGIN * rate / READER_SEARCH_RATE))
+        retained_count = _count_readers(DEMOTION_MARGIN * rate, substitute_count)
         retained = _choose_readers(readers, current, retained_count)
         if len(retained) == len(current):
             self._surplus_times.pop(region, None)
@@ -196,7 +198,7 @@ class ReaderPolicy:
             del self._surplus_times[region]
             current = retained
         standby = [state for state in learners if state not in current]
-        count = max(min_count, math.ceil(rate / READER_SEARCH_RATE))
+        count = _count_readers(rate, substitute_count)
         promoted = _choose_readers(readers + current, standby, count)
         return [state.member.id for state in standby if state not in promoted]
 
@@ -208,6 +210,11 @@ def count_substitutes(peer_count: int, member_count: int, link_count: int) -> in
     """
     total_count = PARTNER_COUNT * peer_count
     return math.ceil(total_count / (link_count + total_count / member_count))
+
+
+def _count_readers(rate: float, substitute_count: int) -> int:
+    excess = max(0.0, rate / READER_SEARCH_RATE - substitute_count)
+    return substitute_count + math.ceil(excess / FURTHER_READER_SHARE)
 
 
 def _can_serve_reads(state: MemberState) -> bool:

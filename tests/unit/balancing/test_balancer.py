@@ -312,6 +312,15 @@ def test_query_rate_far_below_the_capacity_of_a_group_moves_no_learner():
     assert collect_actions(records) == {}
 
 
+def test_busy_range_gets_learners_only_once_its_standby_members_are_in_use():
+    records = build_ring([10_000] * 20, [10] * 20)
+    set_load(records, 0, query_rate=1200.0)
+    actions = [action for actions in collect_actions(records).values() for action in actions]
+    assert actions and all(action.target == records[0] for action in actions)
+    set_load(records, 0, query_rate=1200.0, standby_ids=(records[0].members[-1].id,))
+    assert collect_actions(records) == {}
+
+
 def build_regional_ring(region_counts):
     """Each item of `region_counts` has one group's members in two regions. Voters come first."""
     records = build_ring([10_000] * len(region_counts), list(map(sum, region_counts)))
