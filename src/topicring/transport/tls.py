@@ -28,6 +28,7 @@ from topicring.transport.backlog import (
     compute_poll_interval,
 )
 from topicring.transport.congestion import probe_congestion
+from topicring.transport.expiry import ExpiryTimer
 from topicring.transport.frames import LENGTH, LENGTH_BYTES, FrameReader, ProtocolError
 from topicring.transport.network import (
     KEEPALIVE_IDLE,
@@ -83,6 +84,7 @@ class TlsNetwork:
         self._listen_address = listen_address
         self._close_callbacks: list[Callable[[], object]] = []
         self._pacer = _HandshakePacer()
+        self._expiry_timer = ExpiryTimer()
         self._resolver = Resolver()
         self.traffic = Traffic()
         self._connections: weakref.WeakSet[_TlsConnection] = weakref.WeakSet()
@@ -169,7 +171,13 @@ class TlsNetwork:
         server_name: str | None = None,
     ) -> "_TlsConnection":
         connection = _TlsConnection(
-            context, self._pacer, self.traffic, create_receiver, outcome, server_name
+            context,
+            self._pacer,
+            self._expiry_timer,
+            self.traffic,
+            create_receiver,
+            outcome,
+            server_name,
         )
         self._connections.add(connection)
         return connection
@@ -220,10 +228,11 @@ class _TlsConnection(TlsStream):
     __slots__ = (
         "__weakref__",
         "_check_offset",
-        "_close_timer",
         "_coalesce_until",
         "_coalesced",
         "_create_receiver",
+        "_expiry_timer",
+        "_handshake_timer",
         "_has_partial_frame",
         "_has_partial_record",
         "_is_closed",
@@ -239,12 +248,13 @@ class _TlsConnection(TlsStream):
         "remote_institution",
         "remote_name",
     )
-    _close_timer: asyncio.TimerHandle  # For the handshake, then for the certificate's expiry.
+    _handshake_timer: asyncio.TimerHandle
 
     def __init__(
         self,
         context: ssl.SSLContext,
         pacer: _HandshakePacer,
+        expiry_timer: ExpiryTimer,
         traffic: Traffic,
         create_receiver: ReceiverFactory,
         outcome: asyncio.Future[OSError | None] | None,
@@ -257,6 +267,7 @@ class _TlsConnection(TlsStream):
         self.on_drain: Callable[[], None] | None = None
         self._check_offset = INITIAL_UNSENT_BYTES  # No backlog is possible up to these sent bytes.
         self._pacer = pacer
+        self._expiry_timer = expiry_timer
         self._traffic = traffic
         self._create_receiver = create_receiver
         self._outcome = outcome
@@ -280,7 +291,7 @@ class _TlsConnection(TlsStream):
         if now < self._coalesce_until or self._coalesced is not None or len(data) > RECORD_BYTES:
             self._coalesce_frame(data)
         elif not self._transport.is_closing():
-            self._tls.write(data)
+            self._record_layer.write(data)
             self._transport.write(record := self._outgoing.read())
             self._sent_bytes += len(record)
             self._traffic.sent_bytes += len(record)
@@ -311,6 +322,7 @@ class _TlsConnection(TlsStream):
         if self.get_queued_bytes():
             loop.call_later(FLUSH_TIMEOUT, self._transport.abort)
         self._is_closed = True
+        self._expiry_timer.remove_callback(self.close)
         self._end_handshake(ConnectionResetError("connection closed during the TLS handshake"))
         if self._receiver is not None:
             loop.call_soon(self._receiver.handle_close)
@@ -334,7 +346,7 @@ class _TlsConnection(TlsStream):
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
-        self._close_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT, self.close)
+        self._handshake_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT, self.close)
         if self._outcome is None:
             self._pacer.add_accepted(self)
 
@@ -354,7 +366,8 @@ class _TlsConnection(TlsStream):
         try:
             # Each read returns a whole record, so no plaintext stays behind in OpenSSL.
             while (byte_count := incoming.pending) and self._receiver is not None:
-                plaintext = self._tls.read(RECORD_BYTES if self._has_partial_record else byte_count)
+                max_bytes = RECORD_BYTES if self._has_partial_record else byte_count
+                plaintext = self._record_layer.read(max_bytes)
                 self._has_partial_record = False
                 frame = plaintext[LENGTH_BYTES:]
                 # Most records hold exactly one frame, and can bypass the reader.
@@ -460,9 +473,8 @@ class _TlsConnection(TlsStream):
             self.close()
             return
         self._end_handshake(None)
-        # TLS checks the expiry only in the handshake, and a link may stay open for years.
         lifetime = ssl.cert_time_to_seconds(certificate["notAfter"]) - time.time()
-        self._close_timer = asyncio.get_running_loop().call_later(lifetime, self.close)
+        self._expiry_timer.add_callback(self.close, lifetime)
         receiver = self._create_receiver(self)
         if self._is_closed:
             asyncio.get_running_loop().call_soon(receiver.handle_close)
@@ -471,7 +483,7 @@ class _TlsConnection(TlsStream):
         self.data_received(b"")
 
     def _end_handshake(self, failure: OSError | None) -> None:
-        self._close_timer.cancel()
+        self._handshake_timer.cancel()
         self._pacer.remove_accepted(self)
         if self._outcome is not None and not self._outcome.done():
             self._outcome.set_result(failure)

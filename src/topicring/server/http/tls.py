@@ -119,13 +119,16 @@ class TlsTransport(TlsStream):
                 self._protocol = self._create_protocol()
                 self._protocol.connection_made(cast(asyncio.Transport, self))
                 self._handshake_ended.set()
-            while chunk := self._tls.read(RECORD_BYTES):
+            # Each read returns a whole record. Reading until an exception would cost as much again.
+            while self._incoming.pending:
+                if not (chunk := self._record_layer.read(RECORD_BYTES)):
+                    return False
                 chunks.append(chunk)
         except ssl.SSLWantReadError:
-            return True
-        except ssl.SSLZeroReturnError:
             pass
-        return False
+        except ssl.SSLZeroReturnError:
+            return False
+        return True
 
     def _send_close_notify(self) -> None:
         if not self._has_sent_eof:
