@@ -133,3 +133,14 @@ def test_cached_regions_give_the_same_bounds(has_tree):
 def test_vector_of_wrong_length_is_rejected():
     with pytest.raises(ValueError, match="must be 8 bytes, got 12"):
         Geometry(Grid(2, (0.0, 1.0)), False, [KEY_SPACE]).compute_bounds(bytes(12))
+
+
+@pytest.mark.parametrize("interval_count", [1, 2, 3, 50, 700])
+def test_intervals_are_ranked_by_bound_and_then_by_key(interval_count):
+    rng = np.random.default_rng(0)
+    starts = rng.choice(np.arange(1, 1024), interval_count - 1, replace=False).tolist()
+    intervals = split_key_space((64 * start).to_bytes(2) + KEY_SPACE_START[2:] for start in starts)
+    geometry = Geometry(Grid(4, (0.0, 1.0)), False, intervals)
+    for vector in rng.choice(np.float32([0.25, 0.5, 0.6]), (20, 4)):  # Many bounds are equal.
+        bounds, order = geometry.rank_intervals(vector.tobytes())
+        assert list(order) == np.argsort(bounds, kind="stable").tolist()
