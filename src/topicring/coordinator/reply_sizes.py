@@ -1,16 +1,15 @@
 """The memory that replies take at their coordinator, which counts against its memory budget."""
 
-import operator
-
 from topicring.protocol.replica_messages import RawHit, ScanReply, SearchReply, SelectReply
 
 HIT_OVERHEAD_BYTES = 220  # Its tuple, its distance, its key, and the header of its payload.
 
-_get_payload = operator.itemgetter(2)
-
 
 def count_hit_bytes(hits: list[RawHit]) -> int:
-    return sum(map(len, map(_get_payload, hits)), HIT_OVERHEAD_BYTES * len(hits))
+    byte_count = HIT_OVERHEAD_BYTES * len(hits)
+    for hit in hits:  # With cold caches, `sum` and `map` take longer than this loop.
+        byte_count += len(hit[2])
+    return byte_count
 
 
 def count_reply_bytes(reply: object) -> int:

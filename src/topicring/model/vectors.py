@@ -37,8 +37,10 @@ def encode_vector(values: object, dimensions: int, metric: Metric) -> bytes:
 
     Every query passes here, and with cold caches each NumPy operation costs more than these loops.
     """
-    encoded = _pack_coordinates(_convert_vector(values, dimensions))
-    if metric == "cosine":
+    coordinates = _convert_vector(values, dimensions)
+    encoded = _pack_coordinates(coordinates)
+    # Rounding to float32 changes the length of a unit vector by under 1e-7.
+    if metric == "cosine" and abs(math.hypot(*coordinates) - 1.0) > UNIT_NORM_TOLERANCE / 2:
         coordinates = struct.unpack(f"{dimensions}f", encoded)
         square_sum = 0.0
         for value in coordinates:  # Not `sum`, which compensates for rounding since Python 3.12.

@@ -34,6 +34,14 @@ def test_stored_form(values, metric, expected):
     assert canonicalize_vector(values, 2, metric).tobytes() == np.float32(expected).tobytes()
 
 
+def test_nearly_unit_vector_has_the_same_form_alone_and_in_a_batch():
+    rng = np.random.default_rng(0)
+    values = rng.normal(size=(2000, 16))
+    values *= rng.uniform(1 - 2e-6, 1 + 2e-6, (2000, 1)) / np.linalg.norm(values, axis=1)[:, None]
+    vectors = [canonicalize_vector(row, 16, "cosine") for row in values.tolist()]
+    assert b"".join(vectors) == canonicalize_vectors(values, 16, "cosine").tobytes()
+
+
 def test_input_array_is_not_shared():
     values = np.ones((1, 2), np.float32)
     assert not np.shares_memory(canonicalize_vectors(values, 2, "l2"), values)
