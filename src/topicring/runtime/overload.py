@@ -21,8 +21,10 @@ LEVEL_COUNT = 256
 # Requests trigger the samples, so an idle peer never wakes for them.
 REQUESTS_PER_SAMPLE = 16
 # A sample is a wake-up, which costs half as much as a search. So while the lag is under
-# MIN_REPORTED_LAG, this many of other peers' reads after each sample do not count.
+# MIN_REPORTED_LAG, this many of other peers' reads after each sample do not count. They all count
+# if samples are further apart than this duration, or the lag level would be outdated.
 UNCOUNTED_READS = 48
+MAX_SPARSE_SAMPLE_GAP = 1.0
 SAMPLE_INTERVAL = 0.025
 # While the lag lasts, a sample follows about this many requests, within these intervals. A fixed
 # rate would double the wake-ups of many small peers just when their host has no CPU for them.
@@ -184,12 +186,14 @@ class OverloadMonitor:
         asyncio.get_running_loop().call_later(interval, self._handle_timer, due_time)
 
     def _handle_timer(self, due_time: float) -> None:
-        self._due_time = None
+        self._due_time, previous_time = None, self._sample_time
         self._take_sample(due_time)
         if self._late_duration or self._persistent_lag > TARGET_LAG / 2:
             interval = self._interval * REQUESTS_PER_REPEATED_SAMPLE / max(self._request_count, 1)
             self._arm_timer(min(max(interval, SAMPLE_INTERVAL), MAX_SAMPLE_INTERVAL))
-        elif self.recent_lag < MIN_REPORTED_LAG:
+        elif (
+            self.recent_lag < MIN_REPORTED_LAG and due_time < previous_time + MAX_SPARSE_SAMPLE_GAP
+        ):
             self._uncounted_reads = UNCOUNTED_READS
 
     def _take_sample(self, due_time: float) -> None:
