@@ -313,7 +313,7 @@ def test_query_rate_far_below_the_capacity_of_a_group_moves_no_learner():
 
 
 def test_busy_range_gets_learners_only_once_its_standby_members_are_in_use():
-    records = build_ring([10_000] * 20, [10] * 20)
+    records = build_ring([10_000] * 50, [10] * 50)
     set_load(records, 0, query_rate=1200.0)
     actions = [action for actions in collect_actions(records).values() for action in actions]
     assert actions and all(action.target == records[0] for action in actions)
