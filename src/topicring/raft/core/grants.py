@@ -92,7 +92,12 @@ class GrantIssuer:
             return None
         deadline = -math.inf
         is_caught_up = progress.can_hold_lease and (
-            progress is self._own or self._health.get_impairment(progress, now) is None
+            progress is self._own
+            or (
+                self._health.get_impairment(progress, now) is None
+                # Commits would wait for the backlog of a former standby member.
+                and (progress.is_standby or progress.appended_index >= progress.stream.due_index)
+            )
         )
         if is_caught_up:
             progress.leased_request = request.number

@@ -435,7 +435,9 @@ class Leader:
         """Stop deferring the entries that are now in the log."""
         stream = follower.stream
         stream.due_index = self._local.log.last_index
-        stream.due_time = now + follower.monitor.distance
+        # Nothing waits for a deferred member, whose batches may share a full link with others.
+        timeout = follower.is_deferred * self._local.timing.standby_interval
+        stream.due_time = now + follower.monitor.distance + timeout
         self.health.monitor_append(follower, now)
         self._scheduled[follower.member.id] = follower
 
