@@ -75,7 +75,7 @@ class TableCapture:
         return Content(chunks, files + [index.file for index in indexes if index])
 
     def export_batches(self) -> Iterator[bytes]:
-        """Yield the rows as encoded batches: the stream of release 0.5."""
+        """Yield the rows as encoded batches, for a copy without files."""
         for segment, first_row, states in self.spans:
             mean_row_bytes = segment.encoded_bytes // len(segment.states)
             step = max(1, min(_EXPORT_ROWS, EXPORT_BATCH_BYTES * 7 // 8 // mean_row_bytes))

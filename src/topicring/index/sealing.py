@@ -159,7 +159,7 @@ def _seal_rows(
 def compute_checksums(
     keys: KeyWords, rows: Rows, payloads: Bytes, starts: Offsets, lengths: Offsets
 ) -> NDArray[np.uint32]:
-    """Return the terms of `rows` in a handoff's Seal, which release 0.5 computes in the same way.
+    """Return the terms of `rows` in a handoff's Seal. Segment files and logs store them.
 
     Each byte waits for the previous one's multiplication, so four rows advance together.
     """

@@ -9,7 +9,8 @@ class StateSize(msgspec.Struct, frozen=True, array_like=True):
     byte_count: int  # As a stream, before compression.
     memory_bytes: int
     stored_bytes: int = 0  # On a member's disk; 0 if unknown.
-    # What the largest merge needs beyond that. None from release 0.5, which rewrites all rows.
+    # What the largest merge needs beyond that. None for a range that has not been measured, which
+    # release 0.6.0 sends too, and in a range map that release 0.5 has stored.
     merge_memory_bytes: int | None = None
     merge_disk_bytes: int | None = None
 

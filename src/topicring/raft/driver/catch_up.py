@@ -39,6 +39,8 @@ class EntrySource:
         """Keep what a member lacks while that is smaller than a copy, and uses no reserve."""
         size, leader = self._applier.machine.estimate_size(), self._node.leader
         spare_bytes = min(int(_SPARE_LOG_SHARE * size.snapshot_bytes), _MAX_SPARE_LOG_BYTES)
+        if self._node.local.lease.is_deferred:  # A standby member is not about to lead.
+            spare_bytes = 0
         followers = leader.tracker.followers.values() if leader else ()
         needed_index = min((follower.synced_index for follower in followers), default=None)
         unused_bytes = space.count_spare_bytes(size) - space.optional_bytes

@@ -1,5 +1,6 @@
-"""A range's state as a checkpoint, and as the stream of chunks that release 0.5 reads and writes.
+"""A range's state as a checkpoint, and as a stream of chunks.
 
+The stream is the copy from a source without space for files, and the snapshot of formats 1 to 3.
 Both start with a header. In the stream, the deduplication records follow it, and then the rows. In
 a checkpoint, the history's chunks and files come first, and then the table's.
 """
@@ -35,7 +36,6 @@ class _Header(msgspec.Struct):
     request_floor: bytes
     request_count: int
     evicted_spans: tuple[TimeSpan, ...] = ()
-    written_generation: int | None = None  # Only release 0.5 sets it.
     recovery_floor: bytes = b""  # Release 0.4 leaves it out.
     last_write_index: int = 0
     history_counts: tuple[int, int] | None = None  # Of its chunks and files. None in a stream.
