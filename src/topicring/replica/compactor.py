@@ -28,9 +28,12 @@ logger = logging.getLogger(__name__)
 MAX_IDLE_ROWS = 128
 MAX_STEADY_ROWS = 2_048  # Above it, fewer segments save the searches less than their merges cost.
 MAX_UNLOADED_ROWS = 512  # Without queries: a large ring's load gives each range few rows a second.
-# The merge after a load, or after standby, may copy the whole table. Each member delays it by up to
-# this many seconds at random, so that the peers of a host need that memory in turn.
+# The merge after a load may copy the whole table. Each member delays it by up to this many seconds
+# at random, so that the members of a group, and the peers of a host, need that memory in turn.
 MAX_BULK_EXTENSION = 16.0
+# After standby, that merge waits until the member's searches have lost about what it costs: this
+# many for each row. Otherwise a crowd would have all standby members merge while CPU is shortest.
+MIN_SEARCHES_PER_ROW = (1 / 32, 3 / 32)  # Each member draws a value in this range.
 # Fewer written rows than this wait for the next periodic check.
 ROWS_PER_CHECK = 1024
 # A merge of this size takes under 1 ms, and less CPU than the handoff to a thread and back.
@@ -83,6 +86,7 @@ class Compactor:
         self._previous_written_count = MAX_STEADY_ROWS + 1  # A restart first applies its log.
         self._bulk_check_count = 0  # Of the consecutive periodic checks that saw bulk writes.
         self._bulk_end_time = -math.inf
+        self._min_search_count = 0.0
         self._unchecked_count = 0
         self._replaced_bytes = 0
         # Under this policy, no job is due until the next command.
@@ -128,14 +132,18 @@ class Compactor:
 
     def check_idle_table(self) -> None:
         """Called every few seconds: merge more thoroughly as the writes slow down."""
+        table = self._get_table()
         max_rows = MAX_STEADY_ROWS if self._is_serving_queries() else MAX_UNLOADED_ROWS
         is_bulk = self._written_count > max_rows
         self._bulk_check_count = self._bulk_check_count + 1 if is_bulk else 0
-        if is_bulk or self._is_standby():
+        if self._is_standby():
+            search_count = self._runtime.rng.uniform(*MIN_SEARCHES_PER_ROW) * table.row_count
+            self._min_search_count = self._count_searches() + search_count
+        if is_bulk:
             extension = self._runtime.rng.uniform(0, MAX_BULK_EXTENSION)
             self._bulk_end_time = self._runtime.get_time() + extension
         self._previous_written_count, self._written_count = self._written_count, 0
-        if (table := self._get_table()).is_filtered:
+        if table.is_filtered:
             self._filter_time = self._runtime.get_time()
             self._finished_policy, table.is_filtered = None, False
         is_finished = self._finished_policy is self._choose_policy()
@@ -148,6 +156,7 @@ class Compactor:
             return LOAD_POLICY
         row_count = max(self._written_count, self._previous_written_count)
         is_extended = self._runtime.get_time() < self._bulk_end_time
+        is_extended |= self._count_searches() < self._min_search_count
         if row_count <= MAX_IDLE_ROWS and not is_extended:
             return IDLE_POLICY
         if not self._is_serving_queries():

@@ -14,7 +14,7 @@ from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.protocol.commands import Write
-from topicring.replica.compactor import FILTER_MEMORY, MAX_BULK_EXTENSION, Compactor
+from topicring.replica.compactor import FILTER_MEMORY, Compactor
 from topicring.storage.errors import CorruptDataError, DiskFullError
 from topicring.storage.files import MemoryFileStore
 
@@ -163,12 +163,16 @@ async def test_merge_builds_an_index_only_after_a_recent_filter():
         runtime.now += 0.6 * FILTER_MEMORY
 
 
-async def test_standby_member_merges_for_searches_only_once_it_serves_them():
-    table, runtime, is_standby = build_table(3), FailingRuntime(), mock.Mock(return_value=True)
-    arguments = MemoryFileStore(), None, lambda: True
-    compactor = Compactor(runtime, lambda: table, *arguments, is_standby=is_standby)
-    for is_standby.return_value, segment_count in ((True, 3), (True, 3), (True, 3), (False, 1)):
-        runtime.now += MAX_BULK_EXTENSION
+async def test_standby_member_merges_for_searches_only_once_it_has_served_many():
+    table, is_standby, count_searches = build_table(3), mock.Mock(), mock.Mock()
+    arguments = MemoryFileStore(), None, lambda: True, count_searches
+    compactor = Compactor(FailingRuntime(), lambda: table, *arguments, is_standby=is_standby)
+    for is_standby.return_value, count_searches.return_value, segment_count in (
+        (True, 5000, 3),
+        (True, 10_000, 3),
+        (False, 10_100, 3),
+        (False, 11_000, 1),
+    ):
         compactor.check_idle_table()
         await run_tasks()
         assert len(table._segments) == segment_count
