@@ -114,7 +114,7 @@ That also doubles the rows that a slow link carries.
 ## Standby members: built, and not adopted
 
 A learner with under 2 reads a second gets no lease, and receives routine entries with its heartbeats. A read on it polls the voters, and asks the leader for the entries. No safety rule changes, because a commit
-waits for leases and not for members. `journal/patches/standby-members.patch` is the prototype.
+waits for leases and not for members. A later design [replaced the prototype](standby-members.md).
 
 A coordinator's two partners are in adjacent slots, so without new links, about 8 of 20 members can be standby. Both variants ran at the same time, with 120 searches a second on 12 members or on all 20.
 
