@@ -180,9 +180,7 @@ class Replica:
 
     def encode_for_log(self, command: Command) -> bytes:
         """Return the form of `command` for the next entry."""
-        if (sealed := self._sealer.seal_command(command)) is not command:
-            return encode_command(sealed)
-        data = encode_command(command)
+        data = encode_command(self._sealer.seal_command(command))
         return compress_command(data) if len(data) >= MIN_COMPRESSED_BYTES else data
 
     async def wait_until_acknowledged(self, timeout: float) -> None:
