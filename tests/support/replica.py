@@ -10,11 +10,12 @@ from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.protocol.commands import decode_write, encode_command
 from topicring.protocol.raft_state import Entry
-from topicring.protocol.replica_messages import Deletion, Registration
+from topicring.protocol.replica_messages import HITS_DECODER, Deletion, Registration
 from topicring.replica.reads.search import attempt_search
 from topicring.replica.state.machine import RangeMachine
 from topicring.replica.writes.late_writes import find_superseded_rows
 from topicring.storage.files import MemoryFileStore
+from topicring.transport.dispatch import encode_body
 
 GROUP_ID = 7
 MANIFEST = Manifest(exchange_id="test", dimensions=4, bounds=(0, 1))
@@ -97,4 +98,4 @@ def search_group(group, request):
         machine=group.machine, state=group.state, log=log, range_map=RangeMap()
     )
     reply = attempt_search(replica, request, group.machine.list_pending())
-    return reply and reply.hits
+    return reply and HITS_DECODER.decode(encode_body(reply.hits))

@@ -20,6 +20,7 @@ class MemoryBlocks:
     """A region that no file holds yet."""
 
     __slots__ = ("data",)
+    has_nonblocking_reads = True
 
     def __init__(self, data: bytes | Bytes) -> None:
         self.data = view_read_only(data)
@@ -41,7 +42,7 @@ class MemoryBlocks:
 class FileBlocks:
     """Any thread may use it. A read raises `CorruptDataError` rather than return a wrong byte."""
 
-    __slots__ = ("_block_bytes", "_checksums", "_file", "_offset")
+    __slots__ = ("_block_bytes", "_checksums", "_file", "_offset", "has_nonblocking_reads")
 
     def __init__(
         self, file: StoredFile, offset: int, block_bytes: int, checksums: Checksums
@@ -50,6 +51,8 @@ class FileBlocks:
         self._offset = offset
         self._block_bytes = block_bytes
         self._checksums = checksums.data  # Its items are Python integers.
+        # Whether one has succeeded. On some file systems and builds of Python, none ever does.
+        self.has_nonblocking_reads = False
 
     def bind_file(self, file: StoredFile) -> "FileBlocks":
         """Return the same region of `file`, which has the same digest."""
@@ -63,6 +66,8 @@ class FileBlocks:
         data = read(self._offset + start - skipped_bytes, byte_count + -byte_count % block_bytes)
         if data is None:
             raise BlockingIOError
+        if not may_block:
+            self.has_nonblocking_reads = True
         return self._verify_blocks(first_block, data)[skipped_bytes:byte_count]
 
     def prefetch_span(self, start: int, stop: int) -> None:

@@ -8,13 +8,15 @@ import struct
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import bind_on_first_call, compile_kernel
-from topicring.index.columns import KEY_WORDS, MAX_INLINE_BYTES, ColumnsList
+from topicring.index.columns import KEY_WORDS, MAX_INLINE_BYTES, Columns, ColumnsList
 from topicring.index.keys import swap_bytes
 from topicring.index.records import copy_head
 from topicring.index.search.searcher import HIT_DTYPE
+from topicring.index.search.state import Hits
 from topicring.index.segment import Segment
 from topicring.index.spans import Bytes, to_int64
 from topicring.protocol.replica_messages import HITS_DECODER, RawHit
@@ -34,12 +36,13 @@ _GAP_FIELD_COUNT = 5
 class PendingHits:
     """Hits of which some payloads must still be read. No later write changes them."""
 
-    __slots__ = ("_gaps", "_segments", "encoded")
+    __slots__ = ("_gaps", "_segments", "encoded", "is_in_flight")
 
     def __init__(self, segments: Sequence[Segment], encoded: bytes, gaps: bytes) -> None:
         """The last two arguments are the result of `encode_hits`."""
         self._segments = segments
         self.encoded = bytearray(encoded)
+        self.is_in_flight = False  # Whether `try_load` has probably started all missing reads.
         self._gaps: list[tuple[int, ...]] = list(_GAP.iter_unpack(gaps))
 
     @property
@@ -78,7 +81,11 @@ class PendingHits:
             self._fill_gaps(may_block=False)
         except CorruptDataError:  # `load` raises it again.
             return False
-        return not self._gaps
+        if not self._gaps:
+            return True
+        cold_parts = [self._segments[gap[2]].cold for gap in self._gaps]
+        self.is_in_flight = all(cold.payloads.has_nonblocking_reads for cold in cold_parts)
+        return False
 
     def _fill_gaps(self, may_block: bool) -> None:
         segments, encoded, missing_gaps = self._segments, memoryview(self.encoded), []
@@ -114,6 +121,28 @@ def find_payload(encoded: Bytes, offset: int) -> tuple[int, int]:
     return start, start + (to_int64(encoded[start - 2]) << 8 | to_int64(encoded[start - 1]))
 
 
+@compile_kernel()
+def _prefetch_rows(columns: Columns, segment: int, hits: Hits, sinks: NDArray[np.int64]) -> int:
+    """Read what the hits in `segment` will need, and return their encoded size.
+
+    These loops update no reference count, which would wait for each cache miss in turn.
+    """
+    lengths, locations, keys = columns.payload_lengths, columns.locations, columns.keys
+    publisher_ids, records, offsets = columns.publisher_ids, columns.records, columns.cold_offsets
+    byte_count, last_word = 0, np.uint64(KEY_WORDS - 1)
+    for index in range(len(hits)):
+        if hits[index].segment == segment:
+            row = np.uint64(hits[index].row)
+            byte_count += HIT_HEADER_BYTES + lengths[row]
+            sinks[index, 0], sinks[index, 1] = locations[row], publisher_ids[row]
+            sinks[index, 2] = keys[row, 0] ^ keys[row, last_word]
+    for index in range(len(hits)):
+        if hits[index].segment == segment:
+            location, is_inline = sinks[index, 0], lengths[hits[index].row] <= MAX_INLINE_BYTES
+            sinks[index, 3] = records[location] if is_inline else offsets[location]
+    return byte_count
+
+
 @bind_on_first_call
 @compile_kernel()
 def encode_hits(segment_list: ColumnsList, hit_data: bytes) -> tuple[bytes, bytes]:
@@ -121,10 +150,11 @@ def encode_hits(segment_list: ColumnsList, hit_data: bytes) -> tuple[bytes, byte
     segments = segment_list.items
     hits, byte_count = np.frombuffer(hit_data, HIT_DTYPE), LIST_HEADER_BYTES
     gaps, gap_count = np.empty((len(hits), _GAP_FIELD_COUNT), np.int64), 0
-    for index, hit in enumerate(hits):  # These cache misses overlap.
-        columns = segments[hit.segment]
-        byte_count += HIT_HEADER_BYTES + columns.payload_lengths[hit.row]
-        gaps[index, 0], gaps[index, 1] = columns.locations[hit.row], columns.publisher_ids[hit.row]
+    for segment in range(len(segments)):
+        for hit in hits:
+            if hit.segment == segment:
+                byte_count += _prefetch_rows(segments[segment], segment, hits, gaps)
+                break
     output = np.zeros(byte_count, np.uint8)
     offset = write_list_header(output, len(hits))
     for hit in hits:

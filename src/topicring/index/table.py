@@ -27,7 +27,7 @@ from topicring.index.columns import OUTSIDE_BOUNDS
 from topicring.index.compaction import Compaction
 from topicring.index.compression import Dictionary
 from topicring.index.field_index import IndexBudget, get_stored_index, lacks_index
-from topicring.index.hits import PendingHits, encode_hits
+from topicring.index.hits import NO_HITS, PendingHits, encode_hits
 from topicring.index.merge_policy import BULK_POLICY, MergePlan, MergePolicy, plan_merge
 from topicring.index.pending_search import PendingSearch
 from topicring.index.row_selection import MAX_CACHED_READ_COUNT, RowSelection
@@ -245,6 +245,13 @@ class DescriptorTable:
         self, vector: bytes, k: int, radius: float, interval: Interval
     ) -> list[RawHit] | PendingHits:
         """Return the `k` lowest (distance, key, payload) in `interval` and within `radius`."""
+        hits = self.search_encoded(vector, k, radius, interval)
+        return hits if isinstance(hits, PendingHits) else HITS_DECODER.decode(hits)
+
+    def search_encoded(
+        self, vector: bytes, k: int, radius: float, interval: Interval
+    ) -> bytes | bytearray | PendingHits:
+        """Like `search`, and return encoded hits. If there are none, that is NO_HITS itself."""
         if self.is_wide or len(vector) != 4 * self._dimensions or not 1 <= k <= MAX_SEARCH_HITS:
             self._check_search(vector, k)
             raise ValueError("wide vectors are searched by freeze_search")
@@ -259,16 +266,16 @@ class DescriptorTable:
                 (radius,) = _unpack_distance(rows, -_HIT_BYTES)
             if self._is_any_within(vector, buffer.vector_data, radius, self._is_cosine):
                 self._flush_buffer()
-                return self.search(vector, k, radius, interval)
+                return self.search_encoded(vector, k, radius, interval)
         if rows is None:
-            return []
+            return NO_HITS
         encoded, gaps = encode_hits(self._columns, rows)
         if not gaps:
-            return HITS_DECODER.decode(encoded)
+            return encoded
         pending = PendingHits(self._segments, encoded, gaps)
         if pending.missing_count > MAX_CACHED_READ_COUNT or not pending.try_load():
             return pending
-        return pending.hits
+        return pending.encoded
 
     def freeze_search(
         self, vector: bytes, k: int, radius: float, interval: Interval

@@ -192,6 +192,20 @@ def test_uncached_payloads_are_requested_together_and_only_by_the_blocking_read(
     assert [call[0] for call in calls.mock_calls] == ["prefetch"] * count + ["read_at"] * count
 
 
+def test_reads_count_as_in_flight_only_once_the_file_has_served_a_nonblocking_one():
+    table, content = store_rows(generate_batch(120))
+    [file], search = content.files, (ORIGIN, 20, math.inf, KEY_SPACE)
+    file.is_cached = False
+    assert not table.search(*search).is_in_flight
+    file.is_cached = True
+    expected = table.search(*search)
+    file.is_cached = False
+    pending = table.search(*search)
+    assert pending.is_in_flight and not pending.try_load()
+    file.is_cached = True
+    assert pending.try_load() and pending.hits == expected
+
+
 def test_structure_of_an_unknown_version_is_rebuilt():
     with mock.patch.object(segment_file, "STRUCTURE_VERSION", 1000):
         table, content = store_rows(generate_batch(120))

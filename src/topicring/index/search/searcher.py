@@ -70,8 +70,9 @@ class Searcher:
         They ascend, and are within `radius` and `interval`. The result is None if there are none,
         or if `get_work` exceeds `max_work`. The caller checks the length of `vector`, and `k >= 1`.
         """
+        distance, key = after
         return self._find_nearest_rows(
-            self._state, vector, k, radius, interval.start, interval.end, *after, max_work
+            self._state, vector, k, radius, interval.start, interval.end, distance, key, max_work
         )
 
     def get_work(self) -> int:

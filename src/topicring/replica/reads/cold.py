@@ -22,6 +22,8 @@ from topicring.transport.calls import fail_future, resolve_future
 
 # A refusal must precede the call's expiry, which would count against this peer and its range.
 TIMEOUT_SHARE = 0.75
+# An SSD has delivered by then, and a thread costs more than the read: journal/cold-payloads.md.
+READ_WAIT_TIME = 0.001
 
 T = TypeVar("T")
 Reply = TypeVar("Reply", SearchReply, ScanReply)
@@ -33,6 +35,8 @@ class ColdReply(Generic[Reply]):
 
     load: Callable[[], Reply]  # It blocks.
     byte_count: int  # At most about this much, once they are read.
+    # Set if the disk is already reading them. It never blocks, and gives None while one is missing.
+    try_load: Callable[[], Reply | None] | None = None
     lease: LeaseClaim | None = None
 
     def load_leased(self) -> Reply:
@@ -66,10 +70,30 @@ async def _complete_later(
 def _load_reply(runtime: Runtime, cold: ColdReply[Reply], timeout: float) -> asyncio.Future[Reply]:
     memory = Reservation(runtime.memory_budget, "replies")
     memory.expect_bytes(2 * cold.byte_count)  # With their decoded copy.
-    reply = load_from_disk(runtime, cold.load_leased, timeout)
+    loop = asyncio.get_running_loop()
+    reply: asyncio.Future[Reply] = loop.create_future()
+    if cold.try_load is None:
+        _start_load(runtime, cold.load_leased, timeout, reply)
+    else:
+        loop.call_later(READ_WAIT_TIME, _retry_load, runtime, cold, timeout, reply)
     if memory.counted_bytes:
         reply.add_done_callback(lambda _: memory.release())
     return reply
+
+
+def _retry_load(
+    runtime: Runtime, cold: ColdReply[Reply], timeout: float, result: asyncio.Future[Reply]
+) -> None:
+    if result.done():
+        return
+    try:
+        if cold.try_load is None or (reply := cold.try_load()) is None:
+            _start_load(runtime, cold.load_leased, timeout - READ_WAIT_TIME, result)
+        else:
+            reply.lease = cold.lease
+            result.set_result(reply)
+    except Exception as error:  # The caller gets it, as from the thread.
+        fail_future(result, error)
 
 
 def load_from_disk(
@@ -79,8 +103,15 @@ def load_from_disk(
 
     A task with a timeout would cost more than the read: see journal/cold-payloads.md.
     """
-    loop, read = asyncio.get_running_loop(), runtime.run_disk_read(load)
-    result: asyncio.Future[T] = loop.create_future()
+    result: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+    _start_load(runtime, load, timeout, result)
+    return result
+
+
+def _start_load(
+    runtime: Runtime, load: Callable[[], T], timeout: float | None, result: asyncio.Future[T]
+) -> None:
+    loop, read = result.get_loop(), runtime.run_disk_read(load)
     timer = None if timeout is None else loop.call_later(timeout, read.cancel)
 
     def finish_read(_: object) -> None:
@@ -95,7 +126,6 @@ def load_from_disk(
 
     read.add_done_callback(finish_read)
     result.add_done_callback(lambda _: read.cancel())
-    return result
 
 
 def convert_disk_error(error: Exception) -> UnavailableError:

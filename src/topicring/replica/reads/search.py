@@ -4,11 +4,19 @@ import functools
 import operator
 from collections.abc import Awaitable
 
+import msgspec
+
 from topicring.curve.interval import Interval
-from topicring.index.hits import PendingHits
+from topicring.index.hits import NO_HITS, PendingHits
 from topicring.model.descriptor import select_fields
 from topicring.model.ring import RangeRecord
-from topicring.protocol.replica_messages import RawHit, Redirect, SearchReply, SearchRequest
+from topicring.protocol.replica_messages import (
+    HITS_DECODER,
+    RawHit,
+    Redirect,
+    SearchReply,
+    SearchRequest,
+)
 from topicring.replica.reads.cold import ColdReply
 from topicring.replica.reads.freshness import find_readable_interval, has_any_key
 from topicring.replica.replica import Replica
@@ -39,15 +47,22 @@ def attempt_search(
         if interval is None:
             return Redirect(records)
         answered = None if interval == request.interval else interval
-    result = state.table.search(request.vector, request.k, request.radius, interval)
+    result = state.table.search_encoded(request.vector, request.k, request.radius, interval)
+    if result is NO_HITS:
+        if pending and may_change_hits(state, pending, request.vector, [], request.radius):
+            return None
+        return SearchReply(answered, [], records)
+    encoded = result.encoded if isinstance(result, PendingHits) else result
     if pending:
-        hits = result if isinstance(result, list) else result.hits
+        hits = HITS_DECODER.decode(encoded)
         radius = hits[-1][0] if len(hits) == request.k else request.radius
         if may_change_hits(state, pending, request.vector, hits, radius):
             return None
-    if isinstance(result, list):
-        return SearchReply(answered, result, records)
-    return ColdReply(functools.partial(_load_reply, answered, result, records), len(result.encoded))
+    if not isinstance(result, PendingHits):
+        return _build_reply(answered, encoded, records)
+    load = functools.partial(_load_reply, answered, result, records)
+    try_load = functools.partial(_try_load_reply, answered, result, records)
+    return ColdReply(load, len(encoded), try_load if result.is_in_flight else None)
 
 
 def restrict_reply(
@@ -57,7 +72,9 @@ def restrict_reply(
 
     def restrict(reply: SearchReply | Redirect) -> SearchReply | Redirect:
         if isinstance(reply, SearchReply):
-            reply.hits = select_fields(reply.hits, fields)
+            hits = reply.hits
+            hits = HITS_DECODER.decode(hits) if isinstance(hits, msgspec.Raw) else hits
+            reply.hits = select_fields(hits, fields)
         return reply
 
     async def await_and_restrict(
@@ -104,7 +121,21 @@ def may_change_hits(
     return False
 
 
+def _build_reply(
+    answered: Interval | None, encoded_hits: bytes | bytearray, records: tuple[RangeRecord, ...]
+) -> SearchReply:
+    """The transport sends a `Raw` as it is, and the caller decodes it as a list of hits."""
+    return SearchReply(answered, msgspec.Raw(encoded_hits), records)  # type: ignore[arg-type]
+
+
 def _load_reply(
     answered: Interval | None, hits: PendingHits, records: tuple[RangeRecord, ...]
 ) -> SearchReply:
-    return SearchReply(answered, hits.load(), records)
+    hits.load_payloads()
+    return _build_reply(answered, hits.encoded, records)
+
+
+def _try_load_reply(
+    answered: Interval | None, hits: PendingHits, records: tuple[RangeRecord, ...]
+) -> SearchReply | None:
+    return _build_reply(answered, hits.encoded, records) if hits.try_load() else None
