@@ -131,9 +131,8 @@ async def write_log(options, path):
     machine.state.interval = KEY_SPACE
 
     async def append_command(command, _timeout=None):
-        sealed = sealer.seal_command(command)
-        data = encode_command(sealed)
-        if sealed is command and len(data) >= MIN_COMPRESSED_BYTES:
+        data = encode_command(sealer.seal_command(command))
+        if len(data) >= MIN_COMPRESSED_BYTES:
             data = compress_command(data)
         machine.track_entries([entry := Entry(next(indices), 1, data)])
         machine.apply_entry(entry)
