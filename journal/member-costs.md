@@ -32,9 +32,9 @@ A standby member must look up 130 keys in each segment, index 100 rows, and copy
 | Change | Before | After | Cost |
 |---|--:|--:|---|
 | A standby member keeps the merge policy of a load: merges in the load and after it, µs a row | 2.2 | 0.6 | It has 3 large segments, and no field index. |
-| The same, with the next row: merges in the harvest, µs a second | 750 | 150 | Lookups visit up to 13 segments. |
-| Rows are sealed from 2 MiB: decoding in the harvest's first 4 minutes, µs a second | 350 | 180 | A leader takes 500 µs for 13 rows instead of 130. Small tables now decompress their hits. |
-| A run of writes is applied in one step: applying, with flushes, µs a second | 1,140 | 670 | |
+| The same, with the next row: merges in the harvest, µs a second | 650 | 160 | Lookups visit up to 13 segments. |
+| Rows are sealed from 2 MiB: decoding in the first 4 minutes, µs a second, while sealed commands were not compressed | 350 | 180 | A leader takes 500 µs for 13 rows instead of 130. Small tables now decompress their hits. |
+| A run of writes is applied in one step: applying, with flushes, µs a second | 1,140 | 670 | One run each, not side by side. Beside 0.6.0, which has fewer segments to visit: 980 and 750. |
 | Blocks of over 1 MiB have their own mappings: mean MiB in the load; in the harvest | 53; 59 | 43; 56 | 0.3 µs a loaded row, in page faults |
 | A merge that frees no space makes no checkpoint due | All write within 16 s | At their next checkpoints | A restart before then merges again. |
 | A scrub reads 2 MiB a minute: MB/s of 1,000 peers, by arithmetic | 140 | 35 | A pass over 50 MB takes 25 minutes instead of 6. |
