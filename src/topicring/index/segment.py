@@ -24,6 +24,7 @@ from topicring.index.columns import (
 from topicring.index.compression import Dictionary
 from topicring.index.memory import allocate_memory
 from topicring.index.rows import copy_matrix_rows, find_live_span
+from topicring.index.search.layout import CACHE_LINE_BYTES
 from topicring.index.search.searcher import SearchSegment
 from topicring.index.search.structure import MAX_HOT_DIMENSIONS, compute_structure_bytes
 from topicring.index.spans import Bytes, Spans
@@ -69,7 +70,10 @@ def allocate_search_arrays(row_count: int, dimensions: int) -> tuple[Bytes, KeyW
     vectors_start = compute_structure_bytes(row_count, dimensions)
     vectors_stop = vectors_start + 4 * hot_dimensions * row_count
     keys_start = vectors_stop + -vectors_stop % 8
-    memory = allocate_array(keys_start + KEY_BYTES * row_count, np.uint8)
+    byte_count = keys_start + KEY_BYTES * row_count
+    memory = allocate_array(byte_count + CACHE_LINE_BYTES, np.uint8)
+    # The heap aligns to 16 bytes only, and a search would then read an extra line for each leaf.
+    memory = memory[-memory.ctypes.data % CACHE_LINE_BYTES :][:byte_count]
     return (
         memory[:vectors_start],
         memory[keys_start:].view(np.uint64).reshape(row_count, KEY_WORDS),

@@ -8,8 +8,9 @@ import pytest
 from tests.support.reference_table import DISTRIBUTIONS
 from tests.support.search_segments import SegmentedRows, encode_key
 from topicring.curve.interval import KEY_SPACE, Interval
-from topicring.index.search.layout import BLOCK_ROWS, BRANCH_ROWS, LEAF_ROWS
+from topicring.index.search.layout import BLOCK_ROWS, BRANCH_ROWS, CACHE_LINE_BYTES, LEAF_ROWS
 from topicring.index.search.searcher import Searcher
+from topicring.index.segment import allocate_search_arrays
 from topicring.model.vectors import UNIT_NORM_TOLERANCE
 
 
@@ -89,6 +90,11 @@ def test_search_is_exact_whichever_of_marks_and_vectors_is_read_first(live_share
     searcher = Searcher(rows.segments, is_cosine=False)
     for query in rng.random((5, 16), np.float32):
         rows.check_searches(searcher, query.tobytes())
+
+
+def test_structures_of_small_segments_begin_a_cache_line():
+    structures = [allocate_search_arrays(row_count, 16)[0] for row_count in range(1, 9000, 250)]
+    assert {structure.ctypes.data % CACHE_LINE_BYTES for structure in structures} == {0}
 
 
 def test_only_listed_rows_are_searched():
