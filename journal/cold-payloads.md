@@ -24,6 +24,20 @@ the event loop on a hung disk. Our own threads would need their own handling of 
 
 The event loop now also tries every payload instead of stopping at the first miss, so that all transfers overlap where Linux starts them.
 
+### A timer before the thread
+
+The timer was built later, in front of the thread: a search tries once more after 1 ms, and only then takes a thread. It skips that for a file that has never served
+a nonblocking read, so a Python or file system without them pays nothing. A disk that needs over 1 ms costs one more wake-up.
+
+One ring of 20 peers with realistic rows switched between the variants every 1.5 s, and its files were evicted each time. The disk's median read took 160 µs.
+
+| 8 pairs of windows | CPU a query, against the thread | p50, ms | p99, ms |
+|---|---|---|---|
+| k = 2 | 0.89 (0.81 to 1.06) | 3.6 instead of 2.7 | 7.3 instead of 5.7 |
+| k = 20 | 0.90 (0.79 to 0.95) | 4.6 instead of 3.5 | 7.9 instead of 7.0 |
+
+The millisecond is the price: CPU limits a ring's query rate, and a round trip between hosts takes longer. A miss itself costs 85 µs of CPU in Linux here.
+
 ### A Python without `RWF_NOWAIT`
 
 A crowd on 100 hosts spent 19% of the peers' CPU on payload reads in threads, with half of the memory free. We took them for cache misses. But that run used
