@@ -6,7 +6,6 @@ import logging
 import os
 import signal
 import ssl
-import sys
 import threading
 import time
 from collections.abc import Awaitable, Callable
@@ -45,7 +44,7 @@ from topicring.server.settings import ProcessSettings
 from topicring.server.signals import STOP_SIGNALS, accept_reloads
 from topicring.server.stalls import log_stalls
 from topicring.server.startup import announce_startup_in_thread, may_hold_copy
-from topicring.server.streams import replace_standard_error
+from topicring.server.streams import exit_process, replace_standard_error
 from topicring.server.supervisor.directories import list_existing_workers
 from topicring.server.supervisor.resources import Limits
 from topicring.server.supervisor.worker import Worker, diagnose_other_workers
@@ -461,12 +460,11 @@ def _may_exit_kill_client(client_pid: int | None, first_parent_pid: int) -> bool
 def _start_exit_timer() -> None:
     """A stop waits for the disk and for worker threads, and either may hang."""
 
-    def exit_process() -> None:
+    def abort_stop() -> None:
         logger.error("exiting: the stop took over %.0f s; check the disk", STOP_TIMEOUT)
-        sys.stderr.flush()
-        os._exit(1)
+        exit_process(1)
 
-    timer = threading.Timer(STOP_TIMEOUT, exit_process)
+    timer = threading.Timer(STOP_TIMEOUT, abort_stop)
     timer.daemon = True
     try:
         timer.start()
