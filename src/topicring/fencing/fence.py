@@ -112,7 +112,10 @@ class Fence(msgspec.Struct, frozen=True, array_like=True):
     disputes: tuple[Dispute, ...] = ()  # Against this fence, sorted. The only field that grows.
 
     def merge(self, other: "Fence") -> "Fence":
-        """Combine two copies of one fence, of which an older release may have shortened either."""
+        """Combine two copies of one fence, of which either may lack the later fields.
+
+        Release 0.6 relays such copies, and a peer keeps one that it stored under any release.
+        """
         longest = max(
             (self, other),
             key=lambda fence: (

@@ -1,7 +1,7 @@
 """Request ids: UUIDv7 values (RFC 9562), whose first 48 bits are the issue time.
 
-Between peers of protocol version 5, the *scope* of the id's token follows its 16 bytes, so that
-equal ids of two publishers are two requests.
+Between peers, the *scope* of the id's token follows its 16 bytes, so that equal ids of two
+publishers are two requests. A log from protocol version 4 has ids without a scope.
 """
 
 import hashlib
