@@ -6,6 +6,6 @@
 
 **Cause.** The replica whose start had failed was unreachable, but in reference cycles, and kept the files open. An idle peer started no full collection.
 
-**Fix.** The cleaner collects garbage and frees the released files after each deletion.
+**Fix.** The store closes the files of a copy as it finds it corrupt, and the cleaner frees the released files after each deletion. The first fix ran a full garbage collection instead.
 
 **Test.** `test_deleted_corrupt_copy_leaves_no_file_open`. It creates the cycle itself: without that, it passed in the simulator before the fix.

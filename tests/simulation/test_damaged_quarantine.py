@@ -149,7 +149,7 @@ def test_departure_is_refused_if_it_quarantines_a_copy_with_lost_writes(harness)
 def test_deleted_corrupt_copy_leaves_no_file_open(harness, monkeypatch):
     """An open file keeps its disk space, and an idle peer may never start a collection."""
     handles = []
-    open_file, collect = DiskFileStore.open_file, gc.collect
+    open_file = DiskFileStore.open_file
 
     def record_handle(store, directory, ref):
         file = open_file(store, directory, ref)
@@ -158,9 +158,6 @@ def test_deleted_corrupt_copy_leaves_no_file_open(harness, monkeypatch):
             cycle = [file]  # A failed start of a real process leaves one. A simulated one does not.
             cycle.append(cycle)
         return file
-
-    async def collect_garbage():
-        collect()
 
     @harness.run_test
     async def run_steps():
@@ -175,7 +172,6 @@ def test_deleted_corrupt_copy_leaves_no_file_open(harness, monkeypatch):
             patch.setattr(DiskFileStore, "open_file", record_handle)
             holder.start()
             await harness.wait_until(lambda: list_quarantined(holder), 0.002)
-        holder.peer.membership.release_memory = collect_garbage
         await harness.wait_until(lambda: not list_quarantined(holder))
         await asyncio.sleep(1)
         assert handles and not any(handle() for handle in handles)

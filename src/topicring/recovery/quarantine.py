@@ -146,9 +146,6 @@ class QuarantineCleaner:
                     return False
                 logger.warning("deleting the redundant copy %s", name)
                 await store.delete_copy(name, identity)
-                # A failed start leaves its files open in reference cycles, which keeps their space.
-                if self._membership.release_memory:
-                    await self._membership.release_memory()
                 await self._context.disk.free_files()
                 return True
         return False

@@ -155,8 +155,9 @@ class DataDirectory:
     async def delete(self) -> None:
         await self._submit("delete", Lane.EXCLUSIVE, self._store.delete)
 
-    async def quarantine(self) -> None:
-        await self._submit("quarantine", Lane.EXCLUSIVE, self._store.quarantine)
+    async def quarantine(self, is_corrupt: bool = False) -> None:
+        operation = partial(self._store.quarantine, is_corrupt)
+        await self._submit("quarantine", Lane.EXCLUSIVE, operation)
 
     async def save_quarantined(self, stored: StoredReplica) -> None:
         operation = partial(self._store.save_quarantined, stored)

@@ -173,8 +173,11 @@ class Disk(Protocol):
     async def delete(self) -> None:
         """Delete the replica, whose data is committed elsewhere."""
 
-    async def quarantine(self) -> None:
-        """Rename an untrusted replica, for inspection; `load` then returns None."""
+    async def quarantine(self, is_corrupt: bool = False) -> None:
+        """Rename an untrusted replica, for inspection; `load` then returns None.
+
+        If it `is_corrupt`, its files are closed, and every later read of them fails.
+        """
 
     async def save_quarantined(self, stored: StoredReplica) -> None:
         """Add a quarantined copy. It neither delays an `append`, nor closes the log if it fails."""

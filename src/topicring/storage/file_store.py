@@ -10,6 +10,7 @@ import itertools
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from typing import NoReturn, cast
 
 import xxhash
 
@@ -37,6 +38,11 @@ _LINK_UNSUPPORTED_ERRORS = NO_LINK_ERRORS | {errno.EXDEV, errno.EMLINK}
 _Releases = deque[tuple[OpenFile, str | None]]  # Each with its staged path.
 
 
+class _ClosedHandle:
+    def __getattr__(self, name: str) -> NoReturn:
+        raise OSError(errno.EBADF, "the file of a corrupt copy was closed")
+
+
 class DiskFile:
     """A `StoredFile`, and its own `FileWriter` until `finish`."""
 
@@ -56,6 +62,11 @@ class DiskFile:
     def __del__(self) -> None:
         # Freeing the blocks of a large file takes too long for the event loop.
         self._store.releases.append((self.handle, self.staged_path))
+
+    def close(self) -> None:
+        """Release a file that nothing may read any more, even if a reference cycle keeps it."""
+        self._store.releases.append((self.handle, None))
+        self.handle = cast(OpenFile, _ClosedHandle())
 
     def write(self, data: bytes | memoryview) -> None:
         if not (view := memoryview(data)).nbytes:

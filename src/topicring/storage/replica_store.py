@@ -8,7 +8,7 @@ import contextlib
 import dataclasses
 import threading
 from collections import deque
-from collections.abc import Callable, Container, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 
 from topicring.model.ring import GroupId
 from topicring.protocol.raft_state import Entry, HardState
@@ -239,7 +239,9 @@ class ReplicaStore:
         if directory := self._delete_obsolete_replicas():
             self._delete_copy(directory)
 
-    def quarantine(self) -> None:
+    def quarantine(self, is_corrupt: bool = False) -> None:
+        if is_corrupt:
+            _close_files(self._files.values())
         self.close()
         if directory := self._delete_obsolete_replicas():
             rename_durably(self._file_system, directory, self._find_next_path(_QUARANTINE_PREFIX))
@@ -265,6 +267,7 @@ class ReplicaStore:
         try:
             verify(Content(stored.snapshot.chunks, files))
         except CorruptDataError as error:
+            _close_files(files)
             if isinstance(error.__cause__, OSError):  # The copy may be intact.
                 raise error.__cause__ from None
             raise
@@ -508,3 +511,10 @@ class _StoredChunks:
 
 def _list_refs(snapshot: Snapshot) -> tuple[FileRef, ...]:
     return tuple(file.ref for file in snapshot.files)
+
+
+def _close_files(files: Iterable[StoredFile]) -> None:
+    """A failed read leaves them in reference cycles, and an open file keeps its disk space."""
+    for file in files:
+        if isinstance(file, DiskFile):
+            file.close()

@@ -75,7 +75,6 @@ async def delete_copy(ring):
     store.origins = {ring.copies[-1].member.identity: ring.origin} if ring.origin else {}
     membership = mock.Mock(quarantine=store, replica=None, **{"fences.fences": ring.fences})
     membership.get_capacity_warning.return_value = ring.lacks_space
-    membership.release_memory = None
     cleaner = quarantine.QuarantineCleaner(context, mock.AsyncMock(range_map=range_map), membership)
     cleaner._inspect_copy = mock.AsyncMock(side_effect=copies.get)
     if await cleaner._delete_oldest_redundant_copy():

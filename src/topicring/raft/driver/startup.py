@@ -55,7 +55,7 @@ async def load_replica(
 
 async def quarantine_replica(disk: Disk, error: CorruptDataError) -> None:
     logger.error("quarantining the stored replica, which is corrupt: %s", error)
-    await disk.quarantine()
+    await disk.quarantine(is_corrupt=True)
 
 
 async def clear_replica(disk: Disk, position: Position) -> None:
