@@ -145,7 +145,7 @@ def test_replaced_ring_serves_its_old_data_until_its_first_contact_with_the_new_
             set_seeds(old_peers[1], founders[0])
             cluster.start_peer(old_peers[1].name)
             wait_until(lambda: "has been replaced" in str(fetch_unready_reason(old_peers[0])))
-            wait_until(lambda: not can_read(client, descriptor_id))  # Once its lease has ended.
+            assert not can_read(client, descriptor_id)
 
 
 @pytest.mark.parametrize("is_old_ring_a_replacement", [False, True])

@@ -205,6 +205,7 @@ class FenceCheck:
         return state.interval == KEY_SPACE and not has_handoff
 
     def _resume_unless_fenced(self) -> None:
-        if not self._fences.find_covering(self._replica):
+        is_replaced = self._endpoint.find_replacement_problem() is not None
+        if not (is_replaced or self._fences.find_covering(self._replica)):
             self._earlier_pause = self._last_pause = 0.0
             self._log.resume_service()

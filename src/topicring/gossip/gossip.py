@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from topicring.curve.interval import Interval
 from topicring.gossip.changes import is_significant_change
@@ -48,6 +48,7 @@ class Gossip:
         self.range_map = RangeMap()
         self.is_gateway = False  # The peer serves clients without a group, and so has no partners.
         self.seed_failure = ""  # Why the last failed dial of a `--join` address failed.
+        self.on_own_replacement: Callable[[], None] = lambda: None  # Of this peer's ring.
         self._runtime = runtime
         self._endpoint = endpoint
         local = endpoint.local  # Its address leads to the first worker of its credential.
@@ -195,6 +196,7 @@ class Gossip:
     def _handle_replacement(self) -> None:
         self._store.set_replaced_ring_ids(self._endpoint.replaced_ring_ids)
         if problem := self._endpoint.find_replacement_problem():
+            self.on_own_replacement()
             logger.error("%s", problem)
 
     def _restart_rounds(self) -> None:

@@ -151,6 +151,12 @@ class MembershipLifecycle:
         """Return why some keys stay stopped until an operator chooses between their copies."""
         return describe_dispute(self.fences, self.has_rival_fork)
 
+    def stop_serving(self) -> None:
+        """Call once this peer's ring has been replaced. Without links, it gets no other lease."""
+        if self.replica:
+            self.replica.log.suspend_service()
+            self.replica.log.release_lease()
+
     def read_watermarks(self) -> dict[GroupId, WatermarkEvidence]:
         return self._elector.read_watermarks()
 

@@ -125,6 +125,7 @@ class Peer:
         # The stored replica fixes the ring id before any seed can offer another.
         stored = await self.membership.load_stored_replica()
         await self.gossip.start()
+        self.gossip.on_own_replacement = self.membership.stop_serving
         await self.membership.start(stored)
         await self.endpoint.start()
         self.coordinator.start()

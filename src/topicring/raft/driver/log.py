@@ -403,6 +403,9 @@ class ReplicatedLog(Driver):
         self._node.suspend_service(self._runtime.get_time())
         self.control_changed.notify_satisfied()
 
+    def release_lease(self) -> None:
+        self._local.lease.release()
+
     def resume_service(self) -> None:
         self._local.is_suspended = False
         self.control_changed.notify_satisfied()
