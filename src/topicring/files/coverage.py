@@ -27,6 +27,8 @@ class Coverage:
     def describe_kept_rows(self) -> str:
         """Complete the phrase "Descriptors kept although"."""
         reason = self.defect or "they are outside its selection or its proof"
+        if self.has_missing_ranges and not self.defect:
+            reason = "it lacks a range that may have held their sources, or does not select them"
         return f"the export lacks them, because {reason}"
 
     def selects_row(self, row: Row) -> bool:

@@ -55,6 +55,8 @@ class Difference:
         is_changed = self._compare_metadata(indices, matches)
         unmatched = self._find_unmatched_descriptors(matches)
         is_covered = coverage.find_covered_rows(published, unmatched, group.split_sources)
+        if coverage.has_missing_ranges:
+            is_covered &= self._find_replaced_descriptors(unmatched, indices[matches == NO_MATCH])
         self._deletions, self.uncovered = unmatched[is_covered], unmatched[~is_covered]
         self._compare_moved_sources(indices, matches)
         self.writes = np.concatenate(
@@ -71,6 +73,18 @@ class Difference:
         is_unmatched = np.ones(len(self._published), np.bool_)
         is_unmatched[matches[matches != NO_MATCH]] = False
         return np.flatnonzero(is_unmatched)
+
+    def _find_replaced_descriptors(self, unmatched: Indices, new: Indices) -> NDArray[np.bool_]:
+        """Return which of `unmatched` are of a source that gets at least as many `new` rows.
+
+        Any other may be a later version of a descriptor that was in the export's missing range.
+        """
+        sources, numbers, counts = np.unique(
+            self._published.entries["source"][unmatched], return_inverse=True, return_counts=True
+        )
+        new_sources = np.sort(self._rows.entries["source"][new])
+        new_counts = new_sources.searchsorted(sources, "right") - new_sources.searchsorted(sources)
+        return (new_counts >= counts)[numbers]
 
     def _compare_metadata(self, indices: Indices, matches: Indices) -> NDArray[np.bool_]:
         """Return which rows have other metadata than their match, and record removed fields."""

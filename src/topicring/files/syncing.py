@@ -147,11 +147,9 @@ class SyncPlan:
             sufficient_limit = self.count_sources("withdrawn")
             if _is_large_loss(self._omitted_topic_count, self._matcher.published_count):
                 sufficient_limit = max(sufficient_limit, self._omitted_topic_count)
-            is_partial = self.coverage.has_missing_ranges
-            condition = "they are to be deleted" if is_partial else "the file is complete"
             raise SyncRefusedError(
                 f"{reason}; nothing was written. "
-                f"If {condition}, pass --max-delete {sufficient_limit}"
+                f"If the file is complete, pass --max-delete {sufficient_limit}"
             )
         self.removals.check_allowed(self._options.field_remedy)
         self._check_quota()
@@ -226,11 +224,6 @@ class SyncPlan:
                 return f"{withdrawal}, more than --max-delete {max_delete}"
         elif self._is_file_empty:
             return "the file is empty"
-        elif omitted_count and self.coverage.has_missing_ranges:
-            return (
-                f"the export lacks a range, which may have held the earlier vectors of "
-                f"{omitted_count:,} descriptors that it omits"
-            )
         elif 100 * withdrawn_count > MAX_WITHDRAWN_PERCENT * source_count:
             return f"{withdrawal}, more than {MAX_WITHDRAWN_PERCENT}%"
         elif _is_large_loss(withdrawn_count, source_count):

@@ -9,7 +9,6 @@ import pytest
 
 from tests.support.fake_peer import create_intervals, create_record
 from tests.support.files import HEADER, create_catalog, decode_record, export_rows
-from tests.support.open_bugs import mark_open_bug
 from topicring.files.export_record import RECORD_NAME
 
 NAMES = ["a.csv", "a.tsv", "a.jsonl", "a.parquet"]
@@ -168,12 +167,24 @@ def test_partial_export_covers_no_source_of_a_missing_range(
     register("alice", "split", LOW_VECTOR)
     for index in range(20):  # So that one withdrawal is below the usual limit.
         register("alice", f"missing{index}", HIGH_VECTOR)
-    expected = export_rows(run_command)
     register("alice", "moved", LOW_VECTOR)  # It may have been in the missing range.
-    assert "lacks a range" in run_command(command, path).stderr
-    assert len(export_rows(run_command)) == len(expected) + 1
-    assert "1 deleted" in run_command(command, path, "--max-delete", 1).stdout
-    assert export_rows(run_command) == expected
+    expected = export_rows(run_command)
+    for options in ((), ANY_DELETION):
+        assert "lacks a range" in run_command(command, path, *options).output
+        assert export_rows(run_command) == expected
+
+
+@pytest.mark.parametrize(("later_count", "deleted_count"), [(1, 1), (2, 0)])
+def test_partial_export_replaces_vectors_unless_the_source_would_shrink(
+    run_command, register, export_file, later_count, deleted_count
+):
+    saved_id = register("alice", "a", LOW_VECTOR)
+    path = export_file(missing_ranges=[{"start": "f" * 96, "end": None}])
+    assert run_command("delete", saved_id).exit_code == 0
+    for index in range(later_count):
+        register("alice", "a", [1, 2, index])
+    summary = json.loads(run_command("restore", path, *ANY_DELETION, "--json").stdout)
+    assert (summary["registered"], summary["deleted"]) == (1, deleted_count)
 
 
 @pytest.mark.parametrize("options", [[], ["--dry-run"], ["--json"]])
@@ -388,7 +399,6 @@ def test_declared_topic_space_does_not_prevent_an_export(export_file):
     assert decode_record(path.read_text())["topic_space"] == "default"
 
 
-@mark_open_bug("10.71: a partial export cannot tell a source that has moved from a new one")
 def test_partial_restore_keeps_a_source_that_has_left_the_missing_range(
     run_command, server, register, export_file
 ):
@@ -402,7 +412,7 @@ def test_partial_restore_keeps_a_source_that_has_left_the_missing_range(
     register("alice", "moved", LOW_VECTOR)
     assert run_command("delete", old_id).exit_code == 0
     run_command("restore", path, *ANY_DELETION)
-    assert "alice/moved" in list_sources(run_command), "open bug"
+    assert "alice/moved" in list_sources(run_command)
 
 
 @pytest.mark.parametrize(
