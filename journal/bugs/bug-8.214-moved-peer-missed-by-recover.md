@@ -12,6 +12,8 @@
 - **Open.** A moved peer that has not opened a link to any surveyed peer by then, for example because it is still starting, is not found: nobody has its address.
   The plan lists it as unreachable, and an expected failure shows that. Until it has read its saved contacts it can tell nobody, so the other peers receive the same messages as if it were lost.
   Announcing itself between that read and the load of its replica would narrow the window, but needs a new message. That was not tried.
+- **Narrowed later.** A peer saves its own address with its contacts. If it starts at another one, it first sends each of them the probe for a starting peer, whose hello has the new address, so no new message was needed.
+  A survey now finds it there, and `recover` refuses until it has started. A start at the same address sends nothing. The window that remains is the start of the interpreter, or one in which no saved contact runs.
 - **Tests.** `tests/simulation/test_recovery_late_copies.py`.
 - **Independent attempt.** On 9 real peers of 0.4.0 and an upgraded one, the copy returned at a new port without a link to the recovering peer, or at another lost peer's address. Both times the command failed, and the next run restored all 3,000 rows.
   It succeeded in 25 s when a surveyed peer was paused during the wait, and in 23 s when a lost peer returned empty at a new port.

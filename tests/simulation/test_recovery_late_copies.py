@@ -15,6 +15,7 @@ from tests.support.simulation.recovery_harness import (
     sort_leader_last,
 )
 from tests.support.simulation.recovery_steps import lose_other_group
+from topicring.gossip.gossip import Gossip
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.raft.driver.snapshots import SnapshotManager
 from topicring.storage.errors import DiskFailedError
@@ -169,6 +170,30 @@ def test_recovery_is_refused_while_a_peer_cannot_finish_its_start(harness, monke
         assert takeover.peer == starting.name and not takeover.empty_ranges
 
 
+@pytest.mark.parametrize("is_surveyed", [True, False], ids=["before the survey", "during the wait"])
+def test_recovery_is_refused_while_a_peer_starts_at_a_new_address(
+    harness, monkeypatch, is_surveyed
+):
+    @harness.run_test
+    async def run_steps():
+        (starting, *lost), (operator, *_) = await harness.start_groups(2)
+        await asyncio.sleep(30)  # Its saved contacts then include the other group.
+        starting.kill()
+        harness.destroy_nodes(lost)
+        starting.port += 1000
+        delay_replica_loads(monkeypatch, 60)
+        recovery = asyncio.ensure_future(harness.recover_ranges(operator))
+        if not is_surveyed:
+            await harness.wait_until(lambda: operator.peer.membership.fences.fences)
+        starting.start()
+        message = f"still starting.*{starting.name}" if is_surveyed else "has changed since"
+        with pytest.raises(UnavailableError, match=message):
+            await recovery
+        await harness.wait_until(lambda: starting.peer)
+        [takeover] = await harness.recover_ranges(operator)
+        assert takeover.peer == starting.name and not takeover.empty_ranges
+
+
 def test_peers_that_have_left_or_are_revoked_are_listed_apart(harness):
     @harness.run_test
     async def run_steps():
@@ -246,6 +271,7 @@ def test_silence_alone_does_not_give_up_a_starting_peer(harness, monkeypatch, ha
         harness.destroy_nodes(lost)
         if has_moved:
             starting.port += 1000
+            monkeypatch.setattr(Gossip, "announce_new_address", lambda _: asyncio.sleep(0))
         else:
             monkeypatch.setattr(Endpoint, "announce_startup", lambda _: asyncio.sleep(0))
         delay_replica_loads(monkeypatch, 60)

@@ -55,7 +55,7 @@ class Gossip:
         self._seeds = [
             s for s in seeds if s != local.address or local.name != local.credential_name
         ]
-        self._store = GossipStore(disk)
+        self._store = GossipStore(disk, local.address)
         endpoint.on_revocation = self._store.mark_revoked
         self._partners = Partners(runtime, endpoint, self.range_map)
         self.roster = Roster(runtime, endpoint, disk, self.range_map)
@@ -87,6 +87,11 @@ class Gossip:
     def local_members(self) -> Sequence[Member]:
         """The local group's configuration, which its record follows with a delay."""
         return self._partners.members
+
+    async def announce_new_address(self) -> None:
+        """Call as the peer starts to load its replica, so that a recovery can find it meanwhile."""
+        for contact in await self._store.read_contacts_if_moved():
+            self._tasks.spawn(self._endpoint.is_starting(contact, CALL_TIMEOUT))
 
     async def start(self) -> None:
         await self._store.load_state(self._endpoint.ring_id)

@@ -32,24 +32,35 @@ class _SavedState(msgspec.Struct):
     values: list[tuple[str, int, bytes]] = []  # Format 1: (set name, version, its only item).
     is_revoked: bool = False  # A revoked peer has no link on which it could receive the list.
     replaced_ring_ids: tuple[RingId, ...] = ()
+    address: str = ""  # Of this peer, when it saved `contacts`.
 
 
 class GossipStore:
     """A failed write is repeated: a peer that forgot a fence or a revocation would serve again."""
 
-    def __init__(self, disk: Disk) -> None:
+    def __init__(self, disk: Disk, address: str = "") -> None:
         self.ring_id: RingId | None = None
         self.contacts: list[PeerInfo] = []
         self.is_revoked = False
         self.replaced_ring_ids: tuple[RingId, ...] = ()
         self.set_hashes: dict[str, int] = {}
         self._disk = disk
+        self._address = address
         self._sets: dict[str, list[bytes]] = {}  # Each is sorted.
         self._mergers: dict[str, SetMerger] = {}
         self._revision = 0
         self._written_revision = 0
         self._write_error: DiskFailedError | None = None
         self._changed = Signal()
+
+    async def read_contacts_if_moved(self) -> list[PeerInfo]:
+        """Return the saved contacts if they know this peer at another address. Loads nothing."""
+        try:
+            data = await self._disk.read_value(STATE_NAME)
+            state = msgspec.msgpack.decode(data or b"", type=_SavedState)
+        except (DiskFailedError, msgspec.DecodeError):  # `load_state` reports both.
+            return []
+        return [] if state.address in ("", self._address) else state.contacts
 
     async def load_state(self, replica_ring_id: RingId | None = None) -> None:
         """A peer without a replica forgets a replaced ring, as if its directory were empty.
@@ -90,6 +101,7 @@ class GossipStore:
                 items,
                 is_revoked=self.is_revoked,
                 replaced_ring_ids=self.replaced_ring_ids,
+                address=self._address,
             )
             try:
                 await self._disk.write_value(STATE_NAME, msgspec.msgpack.encode(state))

@@ -286,10 +286,10 @@ class RecoveryProcedure:
             if lost_peers and not has_new_copy:
                 moved = await find_moved_peers(endpoint, survey, fences)
                 absent = [p for p in survey.unreachable_peers if p.name not in ignored_names]
-                probes = (endpoint.is_starting(peer, PROBE_TIMEOUT) for peer in absent)
+                moved = [peer for peer in moved if peer.name not in ignored_names]
+                probes = (endpoint.is_starting(peer, PROBE_TIMEOUT) for peer in absent + moved)
                 if any(await gather_results(*probes)):
                     return True
-                moved = [peer for peer in moved if peer.name not in ignored_names]
                 returned = [*moved, *filter(endpoint.is_connected, absent)]
                 await gather_results(*map(check_returned_peer, returned))
         finally:

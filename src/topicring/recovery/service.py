@@ -228,15 +228,20 @@ class RecoveryService:
 
     def _list_known_peers(self, replica: Replica | None) -> list[PeerInfo]:
         # A group that owns no keys is on no range map, but its gossip keeps links open.
-        connected_peers = self._context.endpoint.get_connected_peers()
+        endpoint = self._context.endpoint
+        # A member that starts at a new address has no link until it has loaded its replica.
+        names = {m.peer.name for record in self._range_map.get_records() for m in record.members}
+        names.update(peer.name for fence in self._fences.fences for peer in fence.peers)
+        contacts = [peer for peer in endpoint.list_startup_callers() if peer.name in names]
+        contacts += endpoint.get_connected_peers()
         if replica is None:
-            return connected_peers
+            return contacts
         members = list(replica.log.latest_configuration.members)
         if handoff := replica.state.handoff:
             members += handoff.source.members + handoff.target.members
         for record in self._range_map.get_neighbours(replica.state.interval or KEY_SPACE):
             members += record.members
-        return [member.peer for member in members] + connected_peers
+        return [member.peer for member in members] + contacts
 
 
 async def _confirm_leadership(replica: Replica) -> bool:

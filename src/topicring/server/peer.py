@@ -122,6 +122,7 @@ class Peer:
     async def start(self) -> None:
         """Load the disk and listen. Joining continues in the background."""
         await self.endpoint.announce_startup()  # Otherwise a recovery would give up its copy.
+        await self.gossip.announce_new_address()
         # The stored replica fixes the ring id before any seed can offer another.
         stored = await self.membership.load_stored_replica()
         await self.gossip.start()

@@ -142,6 +142,10 @@ class Endpoint:
         is_near = may_share_nat(self.local, peer)
         return is_near and await self.probe_startup(peer.local_address, peer.name, timeout)
 
+    def list_startup_callers(self) -> list[PeerInfo]:
+        """Return the peers that have called `is_starting` on this one, at their last addresses."""
+        return list(self._pool.negotiator.startup_callers.values())
+
     def watch_duplicates(self, callback: Callable[[DuplicateNameError], None]) -> None:
         """Call `callback` whenever a peer refuses a link, because another process has this name."""
         self._pool.negotiator.on_duplicate = callback

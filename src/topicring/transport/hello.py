@@ -124,6 +124,7 @@ class Negotiator:
         self.refusals = RefusalTable(runtime.get_time)
         self.is_closed = False
         self.is_starting = False
+        self.startup_callers: dict[str, PeerInfo] = {}  # By name. Each may itself be starting.
         self._network = network
         self._local = local
         self._digest = manifest.compute_digest()
@@ -373,6 +374,7 @@ class Negotiation:
             self._check_worker_name(self._negotiator.decode_hello(body))
         hello = self._negotiator.verify_hello(self.connection, version, body)
         if not self.is_dialer and hello.purpose == "startup":
+            self._negotiator.startup_callers[hello.peer.name] = hello.peer
             raise ProtocolError("this peer has started")
         if hello.purpose in _LINK_PURPOSES and (check := self._negotiator.find_duplicate(hello)):
             self._held_frames = []
