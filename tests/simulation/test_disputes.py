@@ -18,6 +18,7 @@ from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys,
 from topicring.fencing.dispute import MAX_LEADER_SILENCE
 from topicring.fencing.fence import Fence
 from topicring.fencing.fences import SET_NAME
+from topicring.gossip.protocol import GossipProtocol
 from topicring.model.recovery import RecoveryReport
 from topicring.protocol.steps import SourcePhase, TargetPhase
 from topicring.recovery import procedure
@@ -378,3 +379,19 @@ def test_group_that_a_grant_replaces_on_purpose_quarantines_its_copies(harness, 
         await harness.wait_until_stable()
         assert harness.list_stored_keys() == expected_keys
         assert all(node.drive.image.quarantined for node in majority)
+
+
+def test_peer_that_learns_of_a_fence_gets_the_dispute_without_gossip(harness, monkeypatch):
+    """Until then it would answer from the new owner, although it can reach the serving one."""
+
+    @harness.run_test
+    async def run_steps():
+        given_up, others = map(sort_leader_last, await harness.start_groups(2))
+        harness.exchange.monitor.observe_replica = lambda _: None
+        replica, informed = given_up[0].replica, others[0]
+        fence = Fence(10**6, (replica.state.interval,), (replica.identity.group_id,), (), (), 0, ())
+        monkeypatch.setattr(GossipProtocol, "announce_items", lambda *_: None)
+        monkeypatch.setattr(GossipProtocol, "reconcile_with", mock.AsyncMock(return_value=False))
+        await informed.process.run(add_fences(informed, [fence]))
+        await asyncio.sleep(1)
+        assert get_fences(informed).is_disputed

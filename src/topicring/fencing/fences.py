@@ -174,6 +174,7 @@ class FenceSet:
             merged[fence.generation] = merged.get(fence.generation, fence).merge(fence)
         if list(merged.values()) == self.fences:
             return
+        known_generations = {fence.generation for fence in self.fences}
         self.fences = sorted(merged.values(), key=lambda fence: -fence.generation)
         sides = find_sides(self.fences)
         self._rival_fences = [f for f in self.fences if any(f in side for side in sides)]
@@ -183,6 +184,9 @@ class FenceSet:
                 self._active_fences.append(fence)
         # A void fence takes no keys, so its disputes end with it.
         self._open_disputes = find_open_disputes(self._active_fences)
+        self._notify_given_up_groups(
+            f for f in self.fences if f.generation not in known_generations
+        )
         self._gossip.range_map.exclude_records(
             lambda record: self.covers(record.group_id, record.generation, record.interval)
         )
@@ -250,6 +254,33 @@ class FenceSet:
             names = self._get_member_names()
             if missing := [p for fence in self.fences for p in fence.peers if p.name not in names]:
                 await self._gossip.dial_address(rng.choice(missing).address)
+
+    def _notify_given_up_groups(self, new_fences: Iterable[Fence]) -> None:
+        """This peer now routes to their successors. One that still serves replies with a dispute.
+
+        Gossip could take seconds to reach it, since its record is about to leave the range map.
+        """
+        endpoint, records = self._endpoint, self._gossip.range_map.get_records
+        for fence in new_fences:
+            for record in records():
+                if not fence.covers(record.group_id, record.generation, record.interval):
+                    continue
+                for member in record.members:
+                    if member.peer.name != endpoint.local.name and (
+                        member.id == record.leader_id or endpoint.is_connected(member.peer)
+                    ):
+                        endpoint.start_call(
+                            member.peer,
+                            EXCHANGE_FENCES,
+                            self.fences,
+                            FETCH_TIMEOUT,
+                            self._handle_reply,
+                            None,
+                        )
+
+    def _handle_reply(self, _: None, reply: list[Fence] | TopicringError) -> None:
+        if not isinstance(reply, TopicringError):
+            self.add_fences(reply)
 
     async def _probe_owner(self, record: RangeRecord) -> bool:
         """Return whether the group still serves, although it knows all fences."""
