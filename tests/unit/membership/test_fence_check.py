@@ -22,6 +22,7 @@ class SuspendedMember:
         self.log = mock.Mock(latest_configuration=configuration, last_index=5, is_suspended=False)
         self.endpoint = mock.Mock(local=MEMBERS[0].peer, call=mock.AsyncMock(return_value=None))
         self.endpoint.get_link.return_value.peer = MEMBERS[1].peer
+        self.endpoint.find_replacement_problem.return_value = None
         self.fences = mock.Mock(exchange_fences=mock.AsyncMock(return_value=True))
         self.fences.find_covering.return_value = []
         context, replica = mock.Mock(endpoint=self.endpoint), mock.Mock(log=self.log)

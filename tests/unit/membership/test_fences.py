@@ -47,6 +47,7 @@ def test_live_group_that_took_over_under_a_void_fence_stops_and_keeps_its_copy()
         return SimpleNamespace(interval=interval, record=record)
 
     range_map = mock.Mock(routes=[create_route(1, 1, LOW), create_route(20, 200, HIGH)])
+    range_map.get_records.return_value = []
     fences = [Fence(generation, (HIGH,), (2,), (1,), (), 0) for generation in (100, 200)]
     fence_set = create_fence_set(fences, range_map)
     state = SimpleNamespace(generation=100, interval=KEY_SPACE)
