@@ -1,7 +1,6 @@
-"""The parts of error messages that release 0.5.0 uses instead of an `ErrorReason`.
+"""The parts of error messages that clients search for, so none may change.
 
-Its clients search for them, so peers build their messages from them, and none may change. Its peers
-send no reason, so `infer_reason` derives one.
+Two kinds of refusal can come without an `ErrorReason`, which `infer_reason` then derives.
 """
 
 import re
@@ -21,15 +20,10 @@ WRITE_RATE = "has exceeded its token's write rate"
 
 WRONG_ISSUER = "not issued by exchange "  # The exchange's id and a space follow.
 
-# The first that matches the start of a message applies.
+# Each matches the start of a message.
 _PATTERNS = {
-    ErrorReason.ABSENT_AFTER_EARLIER_ATTEMPT: f"{NOTHING_DELETED}.*{EARLIER_ATTEMPT}",
-    ErrorReason.ABSENT_DESCRIPTOR: f"{ABSENT_DESCRIPTOR}|{NOTHING_DELETED}except ",
-    ErrorReason.UNKNOWN_PATH: UNKNOWN_PATH,
-    ErrorReason.INCOMPLETE_BODY: INCOMPLETE_BODY,
-    ErrorReason.PLAIN_HTTP: f"a token is {PLAIN_HTTP}",
+    # The registration of a batch names an invalid row's field without a reason.
     ErrorReason.INVALID_ITEM: r"row \d+: |descriptors\[\d+\]",
-    ErrorReason.INVALID_PUBLISHER: INVALID_PUBLISHER,
     ErrorReason.WRITE_RATE: f"publisher .+ {WRITE_RATE}",
 }
 

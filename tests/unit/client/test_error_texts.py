@@ -1,4 +1,4 @@
-"""The client classifies some refusals by their reason, or by their text if a peer sends none."""
+"""The client classifies some refusals by their reason."""
 
 import json
 import socket
@@ -56,11 +56,9 @@ def foreign_token(tmp_path):
     return Authority.create(tmp_path, Manifest(exchange_id="other")).issue_token("alice")
 
 
-@pytest.fixture(params=["0.4.0", "current"])
-def get_detail(request, server, monkeypatch, foreign_token):
-    """Return a function from the name of a refusal to its `ErrorDetail` in one release."""
-    if request.param == "0.4.0":
-        return lambda name: ErrorDetail(CODES.get(name, "invalid_request"), RELEASED_MESSAGES[name])
+@pytest.fixture
+def get_detail(server, monkeypatch, foreign_token):
+    """Return a function from the name of a refusal to its `ErrorDetail`."""
 
     def request_error(name):
         if name == "incomplete_body":
@@ -107,13 +105,18 @@ def test_reason_decides_whatever_the_text():
 
 
 @pytest.mark.parametrize("name", RELEASED_MESSAGES)
-def test_reason_agrees_with_the_text_that_older_clients_match(get_detail, name, request):
+def test_refusal_has_its_code_and_its_reason(get_detail, name):
     detail = get_detail(name)
-    assert decode_error(detail).reason == error_texts.infer_reason(detail.message) == REASONS[name]
-    if request.node.callspec.params["get_detail"] == "current":
-        assert detail.reason == REASONS[name]
+    assert decode_error(detail).reason == detail.reason == REASONS[name]
+    assert detail.code == CODES.get(name, "invalid_request")
     is_state_dependent_refusal = name in ("incomplete_body", "plain_http")
     assert is_state_dependent(decode_error(detail)) == is_state_dependent_refusal
+
+
+def test_invalid_row_of_a_registration_gets_a_reason(server):
+    body = {"descriptors": [{"vector": [1, 2, 3], "source": "s"}, INVALID_ROWS["invalid_source"]]}
+    error = server.send_request("POST", "/v1/descriptors/batch", body).body["error"]
+    assert decode_error(ErrorDetail(**error)).reason == "invalid_item"
 
 
 def test_quoted_input_does_not_give_a_reason():
