@@ -18,6 +18,7 @@ from tests.support.simulation.recovery_operator import (
 from topicring.fencing.fence import Fence
 from topicring.model.errors import InvalidRequestError, UnavailableError
 from topicring.model.request_id import generate_request_id
+from topicring.model.ring import COPY_COUNT
 from topicring.raft.core.errors import StateRollbackError
 from topicring.recovery import grant_check, procedure
 from topicring.recovery.lost_copies import CHECK_PERIOD
@@ -65,8 +66,12 @@ async def revert_to_stale_copy(harness):
     await harness.register_rows(50)
     await asyncio.sleep(2)
     expected_keys = get_keys(stopped[-1])
+    # A voter that the write did not wait for may still defer its sync, and lose it in the crash.
+    write_index = stopped[-1].replica.state.last_write_index
+    holder_names = {n.name for n in stopped if n.replica.log._log.synced_index >= write_index}
+    assert len(holder_names) >= COPY_COUNT
     await return_after_recovery(harness, stale, stopped)
-    assert await collect_notices(harness) == {group: {node.name for node in stopped}}
+    assert await collect_notices(harness) == {group: holder_names}
     assert len(harness.list_stored_keys()) == len(expected_keys) - 50
     return nodes, group, expected_keys
 
