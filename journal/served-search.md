@@ -48,7 +48,8 @@ These multiply to about 0.86, but the direct comparison on a quieter machine gav
 | `embedding`, k = 200 | 55; 0.88 to 0.90 | 286; 0.86 | |
 
 The stored structure, its size and its build are unchanged. [An earlier count](leaf-kernel.md) had dismissed the moved center, because it ties the kernel to
-unit lengths. The coordinator's geometry already depends on those.
+unit lengths. The coordinator's geometry already depends on those. The margins for the norm and for the center's rounding belong to the proof:
+no test fails without them, because the edges' own rounding is coarser.
 
 | Outside the kernel | Before | After |
 |---|--:|--:|

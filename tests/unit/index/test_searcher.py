@@ -71,7 +71,7 @@ def test_leaf_exactly_at_the_radius_is_searched(dimensions, scale):
 @pytest.mark.parametrize("offset", [1e-7, 3e-4, 1e-3, 0.01, 0.1, 0.5, 10])
 @pytest.mark.parametrize("dimensions", [2, 16])
 def test_unit_vector_exactly_at_the_radius_is_searched(dimensions, offset, norm):
-    """The block is one point, so only the margins of the moved center let its leaves pass."""
+    """The block is one point, so a ball around the moved center that is too small misses it."""
     rng = np.random.default_rng(0)
     for vector in normalize_rows(rng.normal(size=(10, dimensions))):
         rows = SegmentedRows([norm * vector], "cosine")
