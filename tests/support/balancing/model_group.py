@@ -192,7 +192,8 @@ class ModelGroup:
         context = self.model.build_context(self)
         liveness = SimpleNamespace(leaderless_groups=())
         self.reconfigurator = Reconfigurator(context, self.range_map, self)
-        self._publisher = RecordPublisher(self, self, self.reconfigurator, liveness)
+        readers = SimpleNamespace(standby_ids=(), substitute_ids=())  # Every member is a reader.
+        self._publisher = RecordPublisher(self, self, self.reconfigurator, liveness, readers)
         with mock.patch.multiple(
             rebalancer, Balancer=self._create_balancer, HandoffDriver=ModelHandoffDriver
         ):
