@@ -25,6 +25,7 @@ SEARCH_DURATION = 0.0003
 DEMOTION_MARGIN = 1.1
 # The trend of the smoothed rate is taken over at least this many seconds.
 TREND_WINDOW = 3.0
+TREND_NOISE = 0.04  # Of the rate. The members report at different times.
 # A reader must be surplus for this long, plus the time in which peers dial new substitutes.
 MIN_DEMOTION_DELAY = 15.0
 DEMOTION_DELAY_PER_RANGE = 0.2
@@ -116,7 +117,7 @@ class ReaderPolicy:
             return rates
         factor = 1 / math.expm1((now - sample_time) / TIME_CONSTANT)
         return {
-            region: rate + factor * max(0.0, rate - old_rates.get(region, rate))
+            region: rate + factor * max(0.0, (1 - TREND_NOISE) * rate - old_rates.get(region, rate))
             for region, rate in rates.items()
         }
 
