@@ -90,6 +90,23 @@ def test_deadline_of_a_pipelined_write_counts_from_its_arrival(server, monkeypat
     assert timeouts[1] < 0
 
 
+def test_clock_ticks_rarely_and_errs_early_until_a_request_needs_its_bound():
+    loop = mock.Mock(**{"time.return_value": 100.0})
+    clock = StallClock(loop)
+
+    def run_ticks(count):
+        for _ in range(count):
+            delay, record_tick = loop.call_later.call_args.args
+            loop.time.return_value += delay
+            record_tick()
+
+    run_ticks(10)
+    assert (loop.time(), clock.get_input_time()) == (110.0, 108.0)
+    clock.require_precision()
+    run_ticks(3)
+    assert clock.get_input_time() == loop.time() == 111.5
+
+
 def test_age_of_a_request_includes_a_suspend_of_the_host(monkeypatch):
     loop, read_clock = mock.Mock(**{"time.return_value": 100.0}), time.clock_gettime
     clock = StallClock(loop)
