@@ -111,7 +111,16 @@ def _read_busy_time() -> float:
 @_reuse_last_result(0.0)
 def measure_cpu_wait_time() -> float:
     """Return the main thread's time on a run queue, which includes a cgroup's throttling."""
-    return int(Path("/proc/self/schedstat").read_bytes().split()[1]) / 1e9
+    return int(_read_first_line("/proc/self/schedstat").split()[1]) / 1e9
+
+
+def _read_first_line(path: str) -> bytes:
+    """A leader reads these counters several times a second, so this builds no file object."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        return os.read(descriptor, 256).partition(b"\n")[0]
+    finally:
+        os.close(descriptor)
 
 
 def _list_rlimits(usage: Any) -> Iterator[tuple[int, int]]:

@@ -3,7 +3,8 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from dataclasses import dataclass
+
+import msgspec
 
 from topicring.model.clocks import ClockReading
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
@@ -21,8 +22,7 @@ from topicring.storage.disk import DiskSpace
 _LINK_CHECK_PERIOD = 0.1
 
 
-@dataclass(frozen=True)
-class MemberHealth:
+class MemberHealth(msgspec.Struct, frozen=True, gc=False):
     silence: float  # Seconds since it was heard, or else since the election or its admission.
     impairment: Impairment | None
     peer: PeerInfo | None  # As last seen on the wire, which reveals a new address.
