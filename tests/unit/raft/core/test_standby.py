@@ -256,3 +256,22 @@ def test_slow_disk_of_a_standby_member_is_detected():
     write_steadily(group, 20)
     assert get_impairment(group, 6) is Impairment.SLOW_DISK
     assert all(get_impairment(group, key) is None for key in (7, 8, 9))
+
+
+def test_standby_member_whose_batches_take_seconds_stays_healthy():
+    group = start_group()
+    group.get_delays = lambda _, receiver_id, message: [
+        1.5 if receiver_id == 6 and isinstance(message, Append) else group.delay
+    ]
+    write_steadily(group, 30, is_broken=lambda: get_impairment(group, 6) or not group[6].is_current)
+
+
+def test_no_commit_waits_for_the_backlog_of_a_former_standby_member():
+    group = start_group()
+    index = group[6].log.last_index
+    write_steadily(group, 1)
+    group.run_until(lambda: group[6].log.last_index > index)
+    write_steadily(group, 0.5)  # The voters confirm its request, which is 0.5 s old.
+    group.isolate_members(6)
+    group[1].set_standby_members()
+    assert group.commit_write(is_routine=True) < 0.05
