@@ -84,6 +84,15 @@ Counted with exact boxes: the leaves that an `embedding` neighbour search cannot
 A choice of columns that depends on the radius would save 3 to 5% of the lines, and was not built. A home search that is given its final radius takes
 about 0.9 of the time, so the order of visits has little left to gain.
 
+The Python around the kernel is 9 functions, of which 3 could be inlined. That was not done: the searcher's own function could not be measured.
+
+| µs of a search that its first box ends, one run | After reading 3 MiB | After 48 MiB |
+|---|--:|--:|
+| An empty Python function; a trivial kernel | 0.5; 0.9 | 5; 12 |
+| The kernel; through the searcher; through the table | 3.4; 3.4; 4.0 | 40; 37; 44 |
+
+So the fixed cost is that of a cold process, not of the statements.
+
 ## Beside a re-harvest
 
 | µs of a cold search | Neighbour | Home |
