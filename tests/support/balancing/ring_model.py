@@ -255,7 +255,10 @@ class RingModel:
         await asyncio.sleep(COMMIT_DELAY)
         if method is membership_messages.OFFER_MEMBERSHIP:
             return generate_id(self.rng)
-        assert method is membership_messages.CREATE_GROUP
+        if method is membership_messages.CREATE_TIMED_GROUP:
+            request = request[0]
+        else:
+            assert method is membership_messages.CREATE_GROUP
         if request.group_id not in self.groups:
             group = self._create_group(request.group_id, request.members)
             group.state.incoming = request.incoming
