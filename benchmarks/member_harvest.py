@@ -170,9 +170,10 @@ class Member:
         self.machine.state.interval, self.table = KEY_SPACE, self.machine.state.table
         self.log = EntryLog(self.point, [])
         self.applier = Applier(self.machine, self.log, self.point)
-        self.schedule = CheckpointSchedule("peer", disk, self.applier)
-        self.written_bytes = collections.Counter()
         has_role = "is_standby" in inspect.signature(Compactor).parameters
+        role = {"is_standby": lambda: not options.searches} if has_role else {}
+        self.schedule = CheckpointSchedule(options.name, disk, self.applier, **role)
+        self.written_bytes = collections.Counter()
         self.compactor = Compactor(
             self.runtime,
             lambda: self.table,
@@ -180,7 +181,7 @@ class Member:
             self.save_checkpoint,
             self.is_serving_queries,
             lambda: self.search_count,
-            **({"is_standby": lambda: not options.searches} if has_role else {}),
+            **role,
         )
 
     def is_serving_queries(self):
@@ -319,6 +320,7 @@ def main():
     parser.add_argument("--rows", type=int, default=250_000, help="loaded first")
     parser.add_argument("--row-size", choices=("tiny", "realistic"), default="tiny")
     parser.add_argument("--sources", type=int, default=10_000, help="of the re-harvest")
+    parser.add_argument("--name", default="peer", help="seeds the times of the checkpoints")
     options = parser.parse_args()
     prepare_process(MANIFEST)
     with tempfile.TemporaryDirectory() as name:

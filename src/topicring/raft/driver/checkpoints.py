@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections.abc import Callable
 
 from topicring.raft.driver.applier import Applier
 from topicring.raft.driver.machine import estimate_unpersisted_bytes
@@ -16,6 +17,9 @@ _COST_SHARE = 1 / 64
 # seconds of the last one, the next waits for a multiple of the cost.
 _USUAL_INTERVAL = 120.0
 _EARLY_COST_FACTOR = 4
+# No read waits for the start of a standby member. It keeps that multiple for this long after its
+# log has reached the least cost, so it stores few rows that a merge or an eviction is about to drop.
+_STANDBY_DELAY = 480.0
 # All members apply the same log, so each one scales its thresholds by a random factor. Otherwise
 # they would checkpoint together, and every commit would wait for a busy disk.
 _THRESHOLD_FACTORS = (0.5, 1.5)
@@ -25,7 +29,14 @@ _MIN_FREED_MARGIN_SHARE = 1 / 32
 
 
 class CheckpointSchedule:
-    def __init__(self, peer_name: str, disk: Disk, applier: Applier) -> None:
+    def __init__(
+        self,
+        peer_name: str,
+        disk: Disk,
+        applier: Applier,
+        is_standby: Callable[[], bool] = lambda: False,
+    ) -> None:
+        self._is_standby = is_standby
         self._peer_name = peer_name
         self._disk = disk
         self._applier = applier
@@ -58,7 +69,7 @@ class CheckpointSchedule:
     def is_due(self, now: float) -> bool:
         if now >= self._next_size_check:
             self._next_size_check = now + _SIZE_CHECK_PERIOD * self.factor
-            self._usual_time = min(self._usual_time, now + _USUAL_INTERVAL * self.factor)
+            self._update_usual_time(now)
             self._max_replay_cost = self._compute_max_replay_cost(now < self._usual_time)
         excess_cost = self._applier.replay_cost - self._max_replay_cost
         # A checkpoint copies the unapplied entries, of which a start can have many.
@@ -67,6 +78,13 @@ class CheckpointSchedule:
             and excess_cost > self._applier.count_unapplied_bytes()
             and now >= self._postponed_until
         )
+
+    def _update_usual_time(self, now: float) -> None:
+        is_standby = self._is_standby()
+        if is_standby and self._applier.replay_cost < self.factor * MIN_CHECKPOINT_COST:
+            self._usual_time = math.inf
+        delay = _STANDBY_DELAY if is_standby else _USUAL_INTERVAL
+        self._usual_time = min(self._usual_time, now + delay * self.factor)
 
     def _compute_max_replay_cost(self, is_early: bool) -> float:
         """The space that a checkpoint would free in files counts like that of entries.

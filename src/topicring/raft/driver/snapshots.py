@@ -61,7 +61,9 @@ class SnapshotManager:
         # Set by the owner. True if the state will soon do without one of its damaged files.
         self.repair_state: Callable[[], Awaitable[bool]] = lambda: asyncio.sleep(0, False)
         self._puller = EntryPuller(runtime, node, applier, messenger, can_act)
-        self._schedule = CheckpointSchedule(node.local.peer.name, disk, applier)
+        self._schedule = CheckpointSchedule(
+            node.local.peer.name, disk, applier, lambda: node.local.lease.is_deferred
+        )
         self._runtime = runtime
         self._disk = disk
         self._node = node
