@@ -53,7 +53,7 @@ A crowd promotes every standby member, and would then have caused 300 s of CPU a
 
 ## Result
 
-A standby member, for 20 minutes. Release 0.6.0 gets the same deliveries. Median (range) of 3 runs.
+A standby member, for 20 minutes, before the next section's change. Release 0.6.0 gets the same deliveries. Median (range) of 3 runs.
 
 | | 0.6.0 | Now |
 |---|--:|--:|
@@ -68,6 +68,22 @@ In a real group, a voter spends 1,500 µs a second on applying and 1,400 on deco
 members became standby, took 159 µs a row against 146, and a voter wrote 261 bytes a row instead of 563.
 
 A standby member is still at 3.5 times the floor. Half of it is Python for each entry, in about 25 functions of which none has a tenth.
+
+## Fewer checkpoints on standby
+
+With the changes above, a load of 1,000 peers was bound by their disk: 102,000 rows a second, with 16 cores in iowait. Each member wrote 76 MB for a table of 42: the log, the segments,
+records that were evicted two minutes later, and small segments that were then merged. MiB that a standby member writes, as means over 6 or 8 seeds of the schedule:
+
+| Schedule | In the load | In the harvest | Mean memory in the harvest |
+|---|--:|--:|--:|
+| That of a reader | 77 | 113 in 15 minutes | 59 |
+| The higher threshold lasts for 8 minutes, from when the log reaches the lower one | 70 | 83 in 15 minutes; 67 in 12 | 60 to 62 |
+| **It is also 64 MiB instead of 32** | 34 | 83 in 12 minutes | 59 |
+
+Most of the last row's gain in the load is deferred, and spread over 9 minutes. The price is the restart of a standby member, which replays up to 96 MiB and holds them in memory meanwhile.
+So that threshold is at most 1.5 times the range. With 100,000 sources instead of 10,000, the second row saved 16% of the harvest's bytes, and took 5 MiB more memory.
+
+The log is the other copy, of 33 MB. A standby member could store only checkpoints, but its synced index also drives flow control, the trimming of its log, its watermark and recovery elections. That was not built.
 
 ## Not adopted
 

@@ -17,9 +17,12 @@ _COST_SHARE = 1 / 64
 # seconds of the last one, the next waits for a multiple of the cost.
 _USUAL_INTERVAL = 120.0
 _EARLY_COST_FACTOR = 4
-# No read waits for the start of a standby member. It keeps that multiple for this long after its
-# log has reached the least cost, so it stores few rows that a merge or an eviction is about to drop.
+# No read waits for the start of a standby member. So for this long after its log has reached the
+# least cost, the log may also reach this multiple of the state, up to this cost. It then stores a
+# load's rows once, and not the segments and records that are about to be dropped.
 _STANDBY_DELAY = 480.0
+_STANDBY_COST_SHARE = 1.5
+_MAX_STANDBY_COST = 64 << 20
 # All members apply the same log, so each one scales its thresholds by a random factor. Otherwise
 # they would checkpoint together, and every commit would wait for a busy disk.
 _THRESHOLD_FACTORS = (0.5, 1.5)
@@ -36,10 +39,10 @@ class CheckpointSchedule:
         applier: Applier,
         is_standby: Callable[[], bool] = lambda: False,
     ) -> None:
-        self._is_standby = is_standby
         self._peer_name = peer_name
         self._disk = disk
         self._applier = applier
+        self._is_standby = is_standby
         self._min_freed_bytes = math.inf
         self._postponed_until = -math.inf
         self._max_replay_cost = math.inf
@@ -51,6 +54,8 @@ class CheckpointSchedule:
         self.factor = random.Random(seed).uniform(*_THRESHOLD_FACTORS)
         self._next_size_check = -math.inf
         self._usual_time = math.inf  # Set by the next check.
+        # Since the last checkpoint. Otherwise the members that a crowd promotes would all write.
+        self._was_standby = False
 
     def postpone(self, now: float) -> None:
         self._postponed_until = now + _SIZE_CHECK_PERIOD
@@ -81,6 +86,7 @@ class CheckpointSchedule:
 
     def _update_usual_time(self, now: float) -> None:
         is_standby = self._is_standby()
+        self._was_standby |= is_standby
         if is_standby and self._applier.replay_cost < self.factor * MIN_CHECKPOINT_COST:
             self._usual_time = math.inf
         delay = _STANDBY_DELAY if is_standby else _USUAL_INTERVAL
@@ -99,4 +105,6 @@ class CheckpointSchedule:
         freed_bytes = obsolete_bytes - estimate_unpersisted_bytes(machine)
         cost = max(_COST_SHARE * stored_bytes, MIN_CHECKPOINT_COST)
         cost = min(cost * _EARLY_COST_FACTOR if is_early else cost, _MAX_CHECKPOINT_COST)
+        if is_early and self._was_standby:
+            cost = max(cost, min(_STANDBY_COST_SHARE * stored_bytes, _MAX_STANDBY_COST))
         return min(self.factor * cost - max(freed_bytes, 0), self._min_freed_bytes - freed_bytes)

@@ -59,6 +59,24 @@ def test_merge_calls_for_a_checkpoint_only_if_that_frees_space(merged_mib, is_du
     assert checkpoints.CheckpointSchedule("p1", disk, applier).is_due(0.0) == is_due
 
 
+@pytest.mark.parametrize(
+    ("standby_duration", "state_mib", "log_mib", "expected_delay"),
+    [(0, 50, 48, 0), (9000, 50, 48, 480), (100, 50, 48, 220), (9000, 50, 70, 0), (9000, 5, 48, 0)],
+)
+def test_standby_member_stores_a_load_later(standby_duration, state_mib, log_mib, expected_delay):
+    disk, applier, now = mock.Mock(), mock.Mock(replay_cost=0, applied_index=1), -1000
+    disk.list_files.return_value = applier.machine.list_files.return_value = []
+    applier.count_unapplied_bytes.return_value = 0
+    applier.machine.estimate_size.return_value = StateSize(state_mib << 20, state_mib << 20)
+    schedule = checkpoints.CheckpointSchedule(
+        "p1", disk, applier, lambda: standby_duration > max(now, 0)
+    )
+    schedule.factor = 1.0
+    while not schedule.is_due(now):
+        applier.replay_cost = log_mib << 20 if (now := now + 10) >= 0 else 0
+    assert expected_delay - 10 <= now <= expected_delay
+
+
 @run_in_simulation
 async def test_restarts_cause_no_checkpoint(cluster):
     def list_snapshot_indices():
