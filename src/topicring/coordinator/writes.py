@@ -44,6 +44,7 @@ from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.protocol.replica_messages import (
     AUTHORIZED_WRITE,
+    BULK_BATCHING_PERIOD,
     CONGESTION_MESSAGE,
     MAX_DELETED_KEYS,
     MAX_WRITE_BYTES,
@@ -97,10 +98,6 @@ OUTAGE_BACKOFF = 1.2
 OVERLOAD_BACKOFF_PER_ROW = 0.003
 # The leader times out before the call expires, so that its refusal can still arrive.
 LEADER_TIMEOUT_FRACTION = 0.8
-# A bulk request is divided into a small log entry on every peer. Leaders batch those entries for
-# a period in proportion to the request's cost, so that small requests and small rings hardly wait.
-BATCHING_PERIOD_PER_ROW = 50e-6
-BATCHING_PERIOD_PER_PEER = 250e-6
 
 _FINAL_REFUSALS = (
     RequestExpiredError,
@@ -286,9 +283,6 @@ class _RoutedWrite:
         self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, max(timeout, 0) / 4)
         is_large = len(keys) > 1 and len(keys) * mean_row_bytes >= MIN_BULK_BYTES
         self.is_bulk = is_large or len(keys) >= MIN_BULK_ROWS
-        self.batching_period = (
-            _compute_bulk_batching_period(context, len(keys)) if self.is_bulk else 0.0
-        )
 
     async def run_registration(
         self, batch: DescriptorBatch, request_id: bytes, cuts: Sequence[int]
@@ -482,7 +476,7 @@ class _SpanWrite:
             message,
             LEADER_TIMEOUT_FRACTION * timeout,
             may_relay=True,
-            batching_period=self._write.batching_period,
+            batching_period=BULK_BATCHING_PERIOD if self._write.is_bulk else 0.0,
             start_deadline=min(leader_time + start_timeout, start_limit),
             condition=self._write.build_condition(message, self._rows, self._get_remaining_time()),
             token=self._write.token,
@@ -634,11 +628,6 @@ class _SpanWrite:
 
     def _get_remaining_time(self) -> float:
         return max(0.0, self._write.deadline - self._context.runtime.get_time())
-
-
-def _compute_bulk_batching_period(context: CoordinatorContext, row_count: int) -> float:
-    peer_count = sum(len(route.record.members) for route in context.range_map.routes)
-    return min(BATCHING_PERIOD_PER_ROW * (row_count - 1), BATCHING_PERIOD_PER_PEER * peer_count)
 
 
 def _find_earliest_position(positions: set[LogPosition]) -> LogPosition | None:

@@ -34,8 +34,8 @@ from topicring.model.manifest import Manifest
 from topicring.model.vectors import (
     MAX_MAGNITUDE,
     Vectors,
-    canonicalize_vector,
     canonicalize_vectors,
+    encode_vector,
 )
 
 FORMAT_VERSION = 1
@@ -313,7 +313,7 @@ def build_row(
 ) -> DescriptorBatch:
     """Like `build_batch` for one descriptor. An error names only the field."""
     validate_publisher(publisher)
-    vector_data = canonicalize_vector(vector, manifest.dimensions, manifest.metric).tobytes()
+    vector_data = encode_vector(vector, manifest.dimensions, manifest.metric)
     key = _compute_keys(manifest, [publisher], [validate_source(source)], vector_data)
     payload = encode_payload(publisher, source, encode_metadata(metadata))
     offsets = _SPAN.pack(0, len(payload))

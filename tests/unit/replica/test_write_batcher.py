@@ -48,12 +48,26 @@ async def test_small_shares_take_about_one_append_in_each_period(rate, period):
 
 @pytest.mark.parametrize("rate", [10, 500, 5000])
 @run_in_virtual_time
-async def test_write_waits_only_for_the_previous_commit(rate):
+async def test_write_waits_for_at_most_two_commits(rate):
     recorder = Recorder(1.0)
     await recorder.run_open_loop(rate, 2000)
-    assert max(recorder.delays) <= COMMIT_DURATION + 1e-6
+    assert max(recorder.delays) <= 2 * COMMIT_DURATION + 1e-6
     gaps = [later - earlier for earlier, later in itertools.pairwise(sorted(recorder.append_times))]
     assert min(gaps) > COMMIT_DURATION - 2e-4
+
+
+@run_in_virtual_time
+async def test_busy_group_appends_in_every_other_commit_time():
+    recorder = Recorder(0.025)
+    await recorder.run_open_loop(500, 2000)
+    assert len(recorder.append_times) < 1.1 * (2000 / 500) / (2 * COMMIT_DURATION)
+
+
+@run_in_virtual_time
+async def test_writes_of_a_quiet_group_hardly_ever_wait_for_a_whole_commit():
+    recorder = Recorder(0.025)
+    await recorder.run_open_loop(10, 2000)
+    assert sum(delay > COMMIT_DURATION for delay in recorder.delays) < 10
 
 
 @pytest.mark.parametrize("commit_duration", [0.15, 3.5])

@@ -36,7 +36,7 @@ from topicring.replica.writes.relay import RELAYED_TIMEOUT_FRACTION
 
 # A member without a leader holds a write this long. Another member may know one.
 ELECTION_TIMEOUT = 1.0
-# A small write waits for the commit of the previous append until that append is this old.
+# The hold of a small write ends at the latest when the previous append is this old.
 SMALL_BATCHING_PERIOD = 0.025
 # A bulk request reaches every range, so a larger ring holds it for longer.
 BULK_BATCHING_PERIOD_PER_PEER = 0.001
