@@ -9,12 +9,13 @@ from topicring.protocol.compression import get_decompressed_size
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.replica.replica import Replica
 from topicring.replica.writes import commit
+from topicring.runtime.lag import HostLoadMeter
 from topicring.runtime.overload import TARGET_LAG, OverloadMonitor
 from topicring.transport.link import Link
 
 
 @define_script_test(5, 5)
-async def test_only_concurrent_writes_share_appends(controller):
+async def test_sparse_writes_share_appends_only_on_a_busy_host(controller):
     leader, follower, *_ = controller.get_voters(controller.get_group_ids()[0])
 
     async def send_deletion(delay):
@@ -32,6 +33,9 @@ async def test_only_concurrent_writes_share_appends(controller):
     with mock.patch.object(OverloadMonitor, "sustained_lag", TARGET_LAG):
         assert await count_appends(0.03) == 40
     assert await count_appends(0.0) <= 3
+    with mock.patch.object(HostLoadMeter, "get_busy_share", lambda *_: 0.9):
+        assert await count_appends(0.0) <= 3
+        assert await count_appends(0.03) == 40 // commit.MIN_EFFICIENT_WRITES
 
 
 def test_large_command_is_compressed():

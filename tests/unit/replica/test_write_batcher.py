@@ -13,11 +13,11 @@ COMMIT_DURATION = 0.005
 
 
 class Recorder:
-    def __init__(self, period, is_small_share=False, commit_duration=COMMIT_DURATION):
+    def __init__(self, period, is_deferrable=False, commit_duration=COMMIT_DURATION):
         self.get_time = asyncio.get_running_loop().time
         self.batcher = WriteBatcher(self.get_time)
         self.append_times, self.delays = set(), []
-        self._limits = period, is_small_share
+        self._limits = period, is_deferrable
         self._commit_duration = commit_duration
 
     async def send_write(self, byte_count=1000):
@@ -40,7 +40,7 @@ class Recorder:
 @pytest.mark.parametrize(("rate", "period"), [(13, 1.0), (40, 0.25), (500, 0.025)])
 @run_in_virtual_time
 async def test_small_shares_take_about_one_append_in_each_period(rate, period):
-    recorder = Recorder(period, is_small_share=True)
+    recorder = Recorder(period, is_deferrable=True)
     await recorder.run_open_loop(rate, 2000)
     assert len(recorder.append_times) < 1.2 * 2000 / (rate * period)
     assert max(recorder.delays) < period + 0.002
@@ -84,8 +84,8 @@ async def test_hold_of_small_shares_ends_at_its_aligned_time():
     get_time = asyncio.get_running_loop().time
     start_time = get_time()
     batcher = WriteBatcher(get_time, lambda _: start_time + 0.9 - get_time())
-    assert batcher.hold_write(1000, 1.0, is_small_share=True) is None
-    hold = batcher.hold_write(1000, 1.0, is_small_share=True)
+    assert batcher.hold_write(1000, 1.0, is_deferrable=True) is None
+    hold = batcher.hold_write(1000, 1.0, is_deferrable=True)
     batcher.finish_write()
     await hold
     assert get_time() - start_time == pytest.approx(0.9, abs=0.002)
@@ -95,7 +95,7 @@ async def test_hold_of_small_shares_ends_at_its_aligned_time():
 @run_in_virtual_time
 async def test_large_share_ends_a_hold_of_small_ones(byte_count):
     batcher = WriteBatcher(asyncio.get_running_loop().time)
-    holds = [batcher.hold_write(1000, 1.0, is_small_share=True) for _ in range(3)][1:]
+    holds = [batcher.hold_write(1000, 1.0, is_deferrable=True) for _ in range(3)][1:]
     holds.append(batcher.hold_write(byte_count, 1.0))
     assert [hold.done() for hold in holds] == [byte_count == FULL_BATCH_BYTES] * 3
     batcher.finish_write()
@@ -103,14 +103,14 @@ async def test_large_share_ends_a_hold_of_small_ones(byte_count):
 
 
 @pytest.mark.parametrize(
-    ("writer_count", "is_small_share", "max_slowdown"),
+    ("writer_count", "is_deferrable", "max_slowdown"),
     [(1, False, 1.02), (1, True, 1.02), (4, False, 1.6), (64, False, 1.6)],
 )
 @run_in_virtual_time
 async def test_writers_that_wait_for_replies_never_wait_out_the_period(
-    writer_count, is_small_share, max_slowdown
+    writer_count, is_deferrable, max_slowdown
 ):
-    recorder, rng = Recorder(1.0, is_small_share), random.Random(0)
+    recorder, rng = Recorder(1.0, is_deferrable), random.Random(0)
 
     async def send_writes():
         for _ in range(300):
@@ -124,7 +124,7 @@ async def test_writers_that_wait_for_replies_never_wait_out_the_period(
 
 @run_in_virtual_time
 async def test_publisher_that_has_become_the_only_one_is_soon_not_held():
-    recorder = Recorder(1.0, is_small_share=True)
+    recorder = Recorder(1.0, is_deferrable=True)
     await asyncio.gather(*(recorder.send_write() for _ in range(3)))
     for _ in range(5):
         await recorder.send_write()
@@ -153,7 +153,7 @@ async def test_cancelled_write_delays_no_later_one():
 async def test_another_append_takes_along_only_a_hold_that_is_partly_over():
     batcher = WriteBatcher(asyncio.get_running_loop().time)
     assert not batcher.release_if_due(0.0)
-    holds = [batcher.hold_write(1000, 1.0, is_small_share=True) for _ in range(3)][1:]
+    holds = [batcher.hold_write(1000, 1.0, is_deferrable=True) for _ in range(3)][1:]
     await asyncio.sleep(0.45)
     assert not batcher.release_if_due(0.5) and not any(hold.done() for hold in holds)
     await asyncio.sleep(0.1)

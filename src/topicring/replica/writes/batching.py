@@ -1,10 +1,9 @@
 """Group commit: holds writes so that they share an append, whose fixed cost exceeds a row's.
 
-A write waits for the commit of the previous append, and so never if it is alone. If that append
-had to wait too, the hold lasts for a second commit's time. Writers that wait for replies lose
-nothing by that: they would otherwise form two groups that take turns. A *small share* of a batch has
-no interactive client, and waits for a whole period if it has competitors.
-See journal/group-commit.md.
+A write waits for the commit of the previous append, and so never if it is alone. If that append had
+to wait too, the hold lasts for a second commit's time. Writers that wait for replies lose nothing
+by that: they would otherwise form two groups that take turns. A *deferrable* write waits for a
+whole period if it has competitors. See journal/group-commit.md.
 """
 
 import asyncio
@@ -21,13 +20,13 @@ class WriteBatcher:
     def __init__(
         self, get_time: Callable[[], float], align_period: Callable[[float], float] = float
     ) -> None:
-        """`align_period` may shorten the period of a small share's hold that begins now."""
+        """`align_period` may shorten the period of a deferrable write's hold that begins now."""
         self._get_time = get_time
         self._align_period = align_period
         self._waiters: list[asyncio.Future[None]] = []
         self._held_bytes = 0
         self._hold_start = self._hold_end = math.inf
-        self._ends_at_commit = False  # Whether any waiter is not a small share.
+        self._ends_at_commit = False  # Whether any waiter is not deferrable.
         self._timer: asyncio.TimerHandle | None = None
         self._unfinished_count = 0  # The held writes, and the released ones that await a reply.
         self._release_time = -math.inf
@@ -35,8 +34,12 @@ class WriteBatcher:
         self._resume_time = -math.inf  # The earliest release after a commit.
         self._lone_count = MAX_LONE_WRITES
 
+    @property
+    def held_count(self) -> int:
+        return len(self._waiters)
+
     def hold_write(
-        self, byte_count: int, period: float, is_small_share: bool = False
+        self, byte_count: int, period: float, is_deferrable: bool = False
     ) -> asyncio.Future[None] | None:
         """Return a future that completes within `period`, or None if the write should not wait.
 
@@ -44,7 +47,7 @@ class WriteBatcher:
         """
         now, waiters = self._get_time(), self._waiters
         self._lone_count = 0 if self._unfinished_count else self._lone_count + 1
-        waits_for_period = is_small_share and self._has_competitors()
+        waits_for_period = is_deferrable and self._has_competitors()
         if self._held_bytes + byte_count >= FULL_BATCH_BYTES:
             end_time = now
         elif waits_for_period:

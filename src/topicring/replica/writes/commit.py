@@ -30,7 +30,7 @@ from topicring.replica.replica import AppendedWrite, Replica, wait_for_commit
 from topicring.replica.state.range_state import WriteRejection
 from topicring.replica.writes.batching import FULL_BATCH_BYTES
 from topicring.replica.writes.checks import build_expiry_error, can_merge_write, check_write
-from topicring.replica.writes.pacing import compute_write_cost
+from topicring.replica.writes.pacing import compute_shortage, compute_write_cost
 from topicring.replica.writes.queue import Ticket
 from topicring.replica.writes.relay import RELAYED_TIMEOUT_FRACTION
 
@@ -38,6 +38,11 @@ from topicring.replica.writes.relay import RELAYED_TIMEOUT_FRACTION
 ELECTION_TIMEOUT = 1.0
 # The hold of a small write ends at the latest when the previous append is this old.
 SMALL_BATCHING_PERIOD = 0.025
+# Between these busy shares of the leader's host, its hold grows to this period, unless it has this
+# many writes. At 10 writes a second, that saves 60% of the appends.
+SHORTAGE_BUSY_SHARES = 0.7, 0.85
+SHORTAGE_BATCHING_PERIOD = 0.15
+MIN_EFFICIENT_WRITES = 4
 # A bulk request reaches every range, so a larger ring holds it for longer.
 BULK_BATCHING_PERIOD_PER_PEER = 0.001
 # A range's share of a batch is small below this many rows, unless the range is being loaded.
@@ -62,8 +67,8 @@ async def commit_write(
         return DeadlinePassed(wall_time)  # A coordinator that still waits corrects its offset.
     cost, is_bulk = compute_write_cost(write), request.batching_period > 0
     batcher = replica.bulk_batcher if is_bulk else replica.small_batcher
-    period, is_small_share = _get_hold_limits(replica, write, is_bulk)
-    hold = batcher.hold_write(cost, min(period, request.timeout / 4), is_small_share)
+    period, is_deferrable = _get_hold_limits(context, replica, write, is_bulk)
+    hold = batcher.hold_write(cost, min(period, request.timeout / 4), is_deferrable)
     try:
         if hold:
             await hold
@@ -156,9 +161,16 @@ async def _append_in_turn(
     return checked.merge_outcomes(outcomes) if isinstance(outcomes, bytes) else outcomes
 
 
-def _get_hold_limits(replica: Replica, write: Write, is_bulk: bool) -> tuple[float, bool]:
-    """Return the `period` and `is_small_share` of a write's hold."""
+def _get_hold_limits(
+    context: ReplicaContext, replica: Replica, write: Write, is_bulk: bool
+) -> tuple[float, bool]:
+    """Return the `period` and `is_deferrable` of a write's hold."""
     if not is_bulk:
+        busy_share = context.endpoint.overload.host_load.get_busy_share(context.runtime.get_time())
+        period = SHORTAGE_BATCHING_PERIOD * compute_shortage(busy_share, *SHORTAGE_BUSY_SHARES)
+        is_efficient = replica.small_batcher.held_count + 1 >= MIN_EFFICIENT_WRITES
+        if period > SMALL_BATCHING_PERIOD and not is_efficient:
+            return period, True
         return SMALL_BATCHING_PERIOD, False
     peer_count = len(replica.range_map.routes) * len(replica.log.configuration.members)
     period = max(BULK_BATCHING_PERIOD_PER_PEER * peer_count, SMALL_BATCHING_PERIOD)

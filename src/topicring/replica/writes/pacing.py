@@ -32,14 +32,18 @@ def compute_write_cost(write: Write) -> int:
     return _ENTRY_COST + max(byte_count, _MIN_ROW_COST * write.row_count)
 
 
+def compute_shortage(value: float, low: float, high: float) -> float:
+    """Return 0 up to `low` and 1 from `high`, and interpolate linearly between them."""
+    return min(max((value - low) / (high - low), 0.0), 1.0)
+
+
 def compute_pacing_duration(cost: int, lag: float) -> float:
     """Return the seconds by which a bulk write of `cost` delays the next one beside queries.
 
     Queries have priority, because publishers would retry through any refusal. A batch waits for its
     slowest range, so the rate has no memory of an earlier lag.
     """
-    low, high = SHORTAGE_LAGS
-    shortage = min(max((lag - low) / (high - low), 0.0), 1.0)
+    shortage = compute_shortage(lag, *SHORTAGE_LAGS)
     rate_share = math.pow(MIN_PACED_BYTES_PER_SECOND / PACED_BYTES_PER_SECOND, shortage)
     return min(cost / (rate_share * PACED_BYTES_PER_SECOND), MAX_PACING_DURATION)
 
