@@ -16,7 +16,7 @@ from topicring.replica.meter import TIME_CONSTANT
 
 # Searches a second for each substitute: about 5% of a core. So it still has slack when a crowd
 # triples the rate and the only other reader of its region fails.
-READER_SEARCH_RATE = 150.0
+READER_SEARCH_RATE = 180.0
 # Only its paired peers call a reader that is no substitute, so it relieves those by this share.
 FURTHER_READER_SHARE = 0.5
 # Costly searches count as one further search for each such part of their duration.

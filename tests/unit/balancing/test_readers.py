@@ -73,18 +73,18 @@ def test_idle_group_keeps_its_voters_once_peers_have_had_time_to_dial_them():
     assert len(group.policy.unleased_ids) == 15
 
 
-@pytest.mark.parametrize("rate", range(500, 2100, 110))
+@pytest.mark.parametrize("rate", range(600, 2500, 130))
 def test_roles_come_to_rest_under_steady_load(rate):
     group = build_stable_group()
     group.run_seconds(120, rate)
     assert group.run_seconds(600, rate) <= 1
-    assert min(20, rate / 75 - 5) <= len(group.list_readers()) <= max(5, rate / 65 - 4)
+    assert min(20, rate / 90 - 5) <= len(group.list_readers()) <= max(5, rate / 78 - 4)
 
 
 def test_crowd_gets_all_members_within_seconds_and_changes_no_substitute():
     group = build_stable_group(600)
     substitute_ids = group.policy.substitute_ids
-    group.run_seconds(5, 2000)
+    group.run_seconds(5, 2600)
     assert len(group.list_readers()) == 20
     group.run_seconds(20, 600)
     assert len(group.list_readers()) == 20
