@@ -1,8 +1,8 @@
-"""Blocking HTTP with keep-alive. `http.client` imports fastest; see journal/python-client.md."""
+"""Blocking HTTP with keep-alive. Libraries take too long to import: journal/python-client.md."""
 
 import contextlib
-import http.client
 import os
+import re
 import selectors
 import socket
 import ssl
@@ -20,10 +20,16 @@ from topicring.client.effects import (
     TransportFailure,
     check_picklable,
 )
+from topicring.client.http_messages import ResponseParser, format_request_head
 from topicring.model.connection_id import compute_connection_id, is_direct_response
 from topicring.runtime.proxies import Proxy, ProxySettings
 
 MAX_IDLE_CONNECTIONS = 32
+# A body up to this size shares a write with its head, so that the peer wakes only once.
+MAX_JOINED_BODY_BYTES = 16 << 10
+RECEIVE_BYTES = 64 << 10
+
+_ZONE_PATTERN = re.compile(r"%.*(?=\])")  # Of an IPv6 address. It has a meaning only on this host.
 
 
 class _IncompleteRequestError(OSError):
@@ -32,7 +38,9 @@ class _IncompleteRequestError(OSError):
 
 class _Connection(NamedTuple):
     url: str
-    http: http.client.HTTPConnection
+    socket: socket.socket
+    host: str  # For the header.
+    target_prefix: str
     id: str
     forwarding_proxy: Proxy | None  # It gets the requests themselves, and not a TLS tunnel.
 
@@ -49,7 +57,7 @@ class _Pool:
     def close_connections(self) -> None:
         with contextlib.suppress(IndexError):
             while True:
-                self.idle.pop().http.close()
+                self.idle.pop().socket.close()
 
 
 class SyncTransport:
@@ -71,19 +79,23 @@ class SyncTransport:
             connection = _take_connection(pool, request.url) or self._open_connection(request)
         except (OSError, UnicodeError) as error:
             return TransportFailure(error, may_have_arrived=False)
-        connected_socket = connection.http.sock
+        parser = ResponseParser()
         try:
-            response = _exchange_messages(connection, request, deadline)
+            response = _exchange_messages(connection, request, parser, deadline)
         except BaseException as error:
-            abort_socket(connected_socket)
-            connection.http.close()
-            if isinstance(error, OSError | http.client.HTTPException):
+            abort_socket(connection.socket)
+            if isinstance(error, OSError):
                 return TransportFailure(error, not isinstance(error, _IncompleteRequestError))
             raise
+        finally:
+            parser.close()
+        if not parser.is_keep_alive:
+            connection.socket.close()
+            return response
         with pool.lock:
             pool.idle.append(connection)
             if len(pool.idle) > MAX_IDLE_CONNECTIONS:
-                pool.idle.pop(0).http.close()
+                pool.idle.pop(0).socket.close()
         return response
 
     def close(self) -> None:
@@ -99,19 +111,15 @@ class SyncTransport:
         return self._pool
 
     def _open_connection(self, request: HttpRequest) -> _Connection:
-        parts = urlsplit(request.url)
+        parts, context = urlsplit(request.url), None
         if parts.scheme == "https":
             context = self._active_context = self._active_context or ssl.create_default_context()
-            connection: http.client.HTTPConnection = http.client.HTTPSConnection(
-                parts.netloc, context=context
-            )
-        else:
-            context, connection = None, http.client.HTTPConnection(parts.netloc)
+        default_port = 443 if context else 80
         # As text, it would import the IDNA codec, whose import lock a fork could inherit.
-        host = connection.host.encode("ascii")
+        host, port = (parts.hostname or "").encode("ascii"), parts.port or default_port
         deadline = time.monotonic() + min(request.timeout, CONNECT_TIMEOUT)
         if (proxy := self._proxies.find_proxy(request.url)) is None:
-            connected = self._connect_socket(host, connection.port, deadline)
+            connected = self._connect_socket(host, port, deadline)
         else:
             try:
                 connected = self._connect_socket(proxy.host.encode("ascii"), proxy.port, deadline)
@@ -126,9 +134,15 @@ class SyncTransport:
             connected.close()
             raise
         tls = context.wrap_socket(connected, server_hostname=host) if context else None
-        connection.sock = tls or connected
-        connection_id = compute_connection_id(tls, *ends)
-        return _Connection(request.url, connection, connection_id, None if tls else proxy)
+        forwarding_proxy = None if tls else proxy
+        return _Connection(
+            request.url,
+            tls or connected,
+            _ZONE_PATTERN.sub("", parts.netloc).removesuffix(f":{default_port}").rstrip(":"),
+            request.url if forwarding_proxy else parts.path,
+            compute_connection_id(tls, *ends),
+            forwarding_proxy,
+        )
 
     def _connect_socket(self, host: bytes, port: int, deadline: float) -> socket.socket:
         return connect_socket(self._pool.resolver.resolve_name(host, port, deadline), deadline)
@@ -151,55 +165,53 @@ def _take_connection(pool: _Pool, url: str) -> _Connection | None:
         for index in reversed(range(len(pool.idle))):
             if pool.idle[index].url == url:
                 connection = pool.idle.pop(index)
-                if _is_reusable(connection.http):
+                if _is_reusable(connection.socket):
                     return connection
-                connection.http.close()
+                connection.socket.close()
     return None
 
 
-def _is_reusable(connection: http.client.HTTPConnection) -> bool:
+def _is_reusable(connected: socket.socket) -> bool:
     """An idle socket is readable only if the peer has closed it."""
-    if connection.sock is None:
-        return False
     with Selector() as selector:
-        selector.register(connection.sock, selectors.EVENT_READ)
+        selector.register(connected, selectors.EVENT_READ)
         return not selector.select(0)
 
 
-def _exchange_messages(pooled: _Connection, request: HttpRequest, deadline: float) -> HttpResponse:
-    connection, connected_socket = pooled.http, pooled.http.sock
+def _exchange_messages(
+    connection: _Connection, request: HttpRequest, parser: ResponseParser, deadline: float
+) -> HttpResponse:
+    connected, proxy = connection.socket, connection.forwarding_proxy
 
     def apply_deadline() -> None:
         # A socket's timeout holds for each system call, not for the whole exchange.
         remaining = deadline - time.monotonic()
         if remaining <= 0:
             raise TimeoutError("timed out")
-        connected_socket.settimeout(remaining)
+        connected.settimeout(remaining)
 
-    if proxy := pooled.forwarding_proxy:
-        prefix, headers = request.url, request.headers | proxy.build_forwarding_headers()
-    else:
-        prefix, headers = urlsplit(request.url).path, request.headers
-    try:
+    def receive_data() -> None:
         apply_deadline()
-        connection.request(request.method, prefix + request.target, request.body, headers)
+        parser.feed_data(connected.recv(RECEIVE_BYTES))
+
+    headers = request.headers | proxy.build_forwarding_headers() if proxy else request.headers
+    target, body = connection.target_prefix + request.target, request.body or b""
+    head = format_request_head(request.method, target, connection.host, headers, request.body)
+    try:
+        for data in [head + body] if len(body) <= MAX_JOINED_BODY_BYTES else [head, body]:
+            apply_deadline()
+            connected.sendall(data)
     except OSError as error:
         # A proxy may refuse a large body, and close the connection before it has all been sent.
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            apply_deadline()
-            with connection.getresponse() as response:
-                connection.close()
-                if 400 <= response.status < 500:
-                    return HttpResponse(response.status, b"", proxy=proxy)
+        with contextlib.suppress(OSError):
+            while not parser.status:
+                receive_data()
+        parser.is_keep_alive = False
+        if 400 <= parser.status < 500:
+            return HttpResponse(parser.status, b"", proxy=proxy)
         raise _IncompleteRequestError(f"cannot send the request: {error}") from error
-    apply_deadline()
-    with connection.getresponse() as response:
-        chunks = []
-        while not response.isclosed() and response.length != 0:
-            apply_deadline()
-            chunks.append(response.read1(1 << 20))
-        if response.length:
-            raise http.client.IncompleteRead(b"".join(chunks), response.length)
-        retry_after = response.getheader("Retry-After", "")
-        is_direct = is_direct_response(response.getheader, pooled.id)
-        return HttpResponse(response.status, b"".join(chunks), retry_after, is_direct, proxy)
+    while not parser.is_complete:
+        receive_data()
+    retry_after = parser.get_header("Retry-After") or ""
+    is_direct = is_direct_response(parser.get_header, connection.id)
+    return HttpResponse(parser.status, b"".join(parser.body_parts), retry_after, is_direct, proxy)
