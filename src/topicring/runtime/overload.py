@@ -20,7 +20,7 @@ LEVEL_COUNT = 256
 
 # Requests trigger the samples, so an idle peer never wakes for them.
 REQUESTS_PER_SAMPLE = 16
-# A sample is a wake-up, which costs half as much as a search. So while the lag is under
+# A sample is a wake-up, which with cold caches is costly. So while the lag is under
 # MIN_REPORTED_LAG, this many of other peers' reads after each sample do not count. They all count
 # if samples are further apart than this duration, or the lag level would be outdated.
 UNCOUNTED_READS = 48

@@ -8,8 +8,8 @@ from collections.abc import Callable
 class ExpiryTimer:
     """One timer for all connections.
 
-    The event loop keeps its timers in a heap. With one for each of 500 links, starting or
-    cancelling any other timer would visit about 30 objects that are in no cache.
+    The event loop keeps its timers in a heap. With one for each link, starting and cancelling any
+    other timer would take up to a fifth longer (journal/cold-calls.md).
     """
 
     def __init__(self) -> None:

@@ -32,7 +32,7 @@ class TlsStream(asyncio.Protocol):
     ) -> None:
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, is_server, server_name)
-        # `SSLObject.read` and `write` only call this, and with cold caches add a fifth to its time.
+        # `SSLObject.read` and `write` only delegate to this, and every message calls both.
         self._record_layer: ssl.SSLObject = self._tls._sslobj  # type: ignore[attr-defined]
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
