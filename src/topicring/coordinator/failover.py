@@ -1,7 +1,7 @@
 """Decides when a read calls which member, if the preferred one is busy, late or failing."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 
 import msgspec
 
@@ -50,18 +50,23 @@ class Failover:
         self._awaited_breakers: list[CircuitBreaker] = []
         # One for the whole read, so that its chance of refusal does not compound over its ranges.
         self._priority: int | None = None
+        self._deferral_time = -math.inf  # Of the last call that was postponed.
 
     def close(self) -> None:
         for breaker in self._awaited_breakers:
             breaker.waiters.pop(self._resume_read, None)
         del self._resume_read  # Breaks the reference cycle with the caller.
 
-    def admit_batch(self, batch: Sequence[Interval], now: float) -> None:
-        """Raise OverloadedError before any call of a round, if one of its ranges sheds the read."""
-        context, names = self._context, self._find_shedding_names(now)
-        if len(names) < MAX_SHEDDING_MEMBERS:
-            return
+    def admit_batch(self, batch: Sequence[Interval], names: Container[str]) -> None:
+        """Raise OverloadedError before any call of a round, if one of its ranges sheds the read.
+
+        `names` is the result of `find_shedding_names`.
+        """
+        context = self._context
         for interval in batch:
+            partner = context.replicas.find_partner(interval)
+            if partner is not None and partner.peer.name not in names:
+                continue
             route = context.range_map.find_route(interval.start)
             if route is None or context.breakers.find_open_breaker(route.record):
                 continue
@@ -85,7 +90,7 @@ class Failover:
         elif subrequest.call_count:
             peer = self._choose_next_member(subrequest, route.record, now)
         else:
-            peer = context.replicas.choose_peer(route.record, self._find_shedding_names(now))
+            peer = context.replicas.choose_peer(route.record, self.find_shedding_names(now))
             peer = peer or context.replicas.choose_peer(route.record, ())
         return None if peer is None else (route.record, peer)
 
@@ -119,13 +124,14 @@ class Failover:
         self._end_call(subrequest, peer, now)
         subrequest.tried_names, subrequest.call_count = subrequest.pending_names, 0
 
-    def _find_shedding_names(self, now: float) -> Sequence[str]:
+    def find_shedding_names(self, now: float) -> Container[str]:
+        """Return the peers that have asked not to receive this read. It is false if none has."""
         if not self._monitor.reports or self._context.breakers.is_isolated():
             return ()
         if self._priority is None:
             # The read has passed this peer's own level already.
             self._priority = self._context.admission.draw_priority(self._monitor.shed_level)
-        return self._monitor.find_shedding_names(self._priority, now)
+        return set(self._monitor.find_shedding_names(self._priority, now))
 
     def _choose_probed_member(
         self, subrequest: Subrequest, record: RangeRecord, breaker: CircuitBreaker, now: float
@@ -196,20 +202,32 @@ class Failover:
         return bool(monitor.shed_level) or monitor.is_congested()
 
     def _defer_call(self, subrequest: Subrequest, now: float) -> None:
-        """Each further check wakes this process, so it waits at least as long as its loop lags."""
+        """Each further check wakes this process, so it waits at least as long as its loop lags.
+
+        For the same reason, all postponed calls of a read are checked together.
+        """
         subrequest.is_deferred = True
         subrequest.backoff = self._context.compute_backoff(
             max(subrequest.backoff, self._monitor.loop_lag)
         )
-        subrequest.retry_time = now + subrequest.backoff
+        if self._deferral_time <= now:
+            self._deferral_time = now + subrequest.backoff
+        subrequest.retry_time = self._deferral_time
 
     def _admit_retry(self, subrequest: Subrequest, peer: PeerInfo, now: float) -> bool:
-        """Hedges and retries have the lowest priority, so they never add to an overload."""
+        """Hedges and retries have the lowest priority, so they never add to an overload.
+
+        The first retry after a refusal keeps the read's own. It replaces a call that did no work,
+        and without it the read's other calls would be wasted.
+        """
         monitor, is_hedge = self._monitor, bool(subrequest.pending_names)
         # No range is reported as missing because one of its members is.
         if subrequest.call_count == 1 and now >= self._half_time:
             return True
-        if monitor.reports and peer.name in monitor.find_shedding_names(0, now):
+        if subrequest.call_count == subrequest.refusal_count == 1:
+            if peer.name in self.find_shedding_names(now):
+                return False
+        elif peer.name in monitor.reports and peer.name in monitor.find_shedding_names(0, now):
             return False
         if subrequest.call_count == 1 and not (is_hedge or subrequest.refusal_count):
             return True  # It replaces the failed call, and adds no load.

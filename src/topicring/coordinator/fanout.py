@@ -8,7 +8,7 @@ whose preferred replicas are idle and answer in time never creates its `Failover
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from typing import Any, Generic, Protocol, Self, TypeVar
 
 import msgspec
@@ -251,15 +251,18 @@ class Fanout(Generic[Request, Reply]):
             batch = self._plan.select_batch(needed, True)
         context, round_number = self._context, self.round_count + 1
         stall_time, retry_time = now + self._stall_delay, now + self._get_hedge_delay()
-        reports, failed_groups = context.overload.reports, context.breakers.entries
-        if reports and self.on_refusal is None:
-            self._ensure_failover().admit_batch(batch, now)
+        failed_groups = context.breakers.entries
+        shedding_names: Container[str] = ()
+        if context.overload.reports and batch:
+            shedding_names = self._ensure_failover().find_shedding_names(now)
+            if shedding_names and self.on_refusal is None:
+                self._ensure_failover().admit_batch(batch, shedding_names)
         for interval in batch:
             partner = context.replicas.find_partner(interval)
             if (
                 partner is None
                 or (failed_groups and partner.record.group_id in failed_groups)
-                or (reports and partner.peer.name in reports)
+                or partner.peer.name in shedding_names
             ):
                 subrequest = Subrequest(interval, round_number, now, stall_time)
                 self._subrequests[interval] = subrequest
@@ -316,7 +319,7 @@ class Fanout(Generic[Request, Reply]):
         failover = self._ensure_failover()
         try:
             if is_first and self.on_refusal is not None:
-                failover.admit_batch([subrequest.interval], now)
+                failover.admit_batch([subrequest.interval], failover.find_shedding_names(now))
             choice = failover.choose_replica(subrequest, now)
         except OverloadedError as error:
             if self.on_refusal is None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from unittest import mock
 
 import pytest
 
@@ -13,8 +14,10 @@ from tests.support.fake_coordinator import (
     build_record,
     run_in_virtual_time,
 )
+from topicring.coordinator.fanout import Fanout
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import OverloadedError, UnavailableError
+from topicring.routing.replicas import ReplicaSelector
 from topicring.runtime.overload import (
     LAG_LEVEL_LIFETIME,
     LEVEL_COUNT,
@@ -122,6 +125,41 @@ async def test_overloaded_range_gets_no_hedges_or_retries(fault):
     expected_share = 0 if fault else pytest.approx(0.5, abs=0.1)
     assert await measure_answered_share(exchange, 3) == expected_share
     assert min(call.request.timeout for call in exchange.endpoint.calls) == pytest.approx(2.0)
+
+
+@run_in_virtual_time
+async def test_read_that_no_member_sheds_ranks_no_members(monkeypatch):
+    exchange = FakeExchange(row_count=80)
+    exchange.join_group(0)
+    await report_level(exchange, exchange.get_names(*range(8)), 128)
+    monkeypatch.setattr(exchange.coordinator.admission, "draw_priority", lambda _: 200)
+    monkeypatch.setattr(ReplicaSelector, "choose_peer", choose_peer := mock.Mock())
+    assert (await exchange.query(exchange.get_vector(3), 80, 2.0)).peers_contacted == 8
+    choose_peer.assert_not_called()
+
+
+@run_in_virtual_time
+async def test_one_refusal_does_not_end_a_read_that_the_other_members_admit(monkeypatch):
+    exchange = FakeExchange()
+    await exchange.query(vector := exchange.get_vector(3), 1, 2.0)
+    exchange.endpoint.faults[exchange.endpoint.calls[0].name] = OverloadedError("busy")
+    await report_level(exchange, exchange.get_names(3), 128)
+    monkeypatch.setattr(exchange.coordinator.admission, "draw_priority", lambda _: 200)
+    answer = await exchange.query(vector, 1, 2.0)
+    assert (answer.peers_contacted, answer.missing) == (2, [])
+
+
+@run_in_virtual_time
+async def test_postponed_hedges_of_a_read_share_their_timer(monkeypatch):
+    monkeypatch.setattr(OverloadMonitor, "loop_lag", 0.05)
+    exchange = FakeExchange(row_count=80)
+    exchange.endpoint.delays.default_factory = lambda: 0.3
+    with mock.patch.object(
+        Fanout, "_handle_timer", autospec=True, side_effect=Fanout._handle_timer
+    ) as handle_timer:
+        answer = await exchange.query(exchange.get_vector(3), 80, 8.0)
+    assert answer.peers_contacted == 8
+    assert handle_timer.call_count <= 4 * answer.rounds
 
 
 @run_in_virtual_time
