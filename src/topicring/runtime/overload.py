@@ -29,7 +29,7 @@ SAMPLE_INTERVAL = 0.025
 # While the lag lasts, a sample follows about this many requests, within these intervals. A fixed
 # rate would double the wake-ups of many small peers just when their host has no CPU for them.
 REQUESTS_PER_REPEATED_SAMPLE = 4
-MAX_SAMPLE_INTERVAL = 0.1
+MAX_SAMPLE_INTERVAL = 0.3
 TARGET_LAG = 0.012
 # Shedding starts once the loop has been late for this much longer than it has been on time.
 ONSET_DURATION = 0.55
