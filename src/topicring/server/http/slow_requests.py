@@ -27,14 +27,19 @@ class SlowRequestLog:
         self._buckets: dict[str, TokenBucket] = {}  # By operation.
         self._omitted_counts: Counter[str] = Counter()
 
-    def log_request(self, call: RoutedRequest, response: Response, duration: float) -> Response:
-        """Return `response`, with the id of its line if it has one."""
+    def log_request(
+        self, call: RoutedRequest, response: Response, duration: float, is_shedding: bool
+    ) -> Response:
+        """Return `response`, with the id of its line if it has one.
+
+        A peer that `is_shedding` logs no burst: all peers of its host would spend CPU on one.
+        """
         name, end_time = call.operation.name, call.start_time + duration
         if call.operation.kind not in ("read", "write"):
             return response
         if name not in self._buckets:
             self._buckets[name] = TokenBucket(LINE_BURST, LINES_PER_SECOND, end_time)
-        if not self._buckets[name].acquire_token(end_time):
+        if not self._buckets[name].acquire_token(end_time, LINE_BURST - 1 if is_shedding else 0):
             self._omitted_counts[name] += 1
             return response
         request_id = secrets.token_hex(8)
