@@ -90,6 +90,33 @@ def test_deadline_of_a_pipelined_write_counts_from_its_arrival(server, monkeypat
     assert timeouts[1] < 0
 
 
+@pytest.mark.parametrize(
+    ("body_end", "later_input", "is_exact"),
+    [("", "", True), ("\n", "", True), ("\r\n", "", True), ("", "\n", False), ("\n", "\n", False)],
+)
+def test_only_a_write_with_later_input_needs_the_ticks(
+    server, monkeypatch, body_end, later_input, is_exact
+):
+    timeouts = []
+
+    async def record_timeout(batch, request_id, timeout, *arguments):
+        timeouts.append(timeout)
+        return [0]
+
+    monkeypatch.setattr(server.coordinator, "register", record_timeout)
+    monkeypatch.setattr(StallClock, "get_input_time", lambda _: time.monotonic() - 200)
+    monkeypatch.setattr(StallClock, "require_precision", require_precision := mock.Mock())
+    body = '{"vector":[0,0,0],"source":"s"}' + body_end
+    with socket.create_connection(("127.0.0.1", server.port)) as writer:
+        writer.sendall(
+            "POST /v1/descriptors?timeout_ms=300000 HTTP/1.1\r\n"
+            f"Host: test\r\nAuthorization: Bearer {server.token}\r\n"
+            f"Content-Length: {len(body)}\r\n\r\n{body}{later_input}".encode()
+        )
+        writer.recv(1000)
+    assert (timeouts[0] > 200, require_precision.called) == (is_exact, not is_exact)
+
+
 def test_clock_ticks_rarely_and_errs_early_until_a_request_needs_its_bound():
     loop = mock.Mock(**{"time.return_value": 100.0})
     clock = StallClock(loop)

@@ -24,7 +24,14 @@ from topicring.runtime.memory_budget import (
     Reservation,
 )
 from topicring.runtime.tasks import Signal
-from topicring.server.http.parsing import HEAD_END, Request, RequestParser, build_head_template
+from topicring.server.http.parsing import (
+    HEAD_END,
+    TAIL_BYTES,
+    Request,
+    RequestParser,
+    build_head_template,
+    count_line_end_bytes,
+)
 from topicring.server.http.responses import Response, build_error_response, format_head
 from topicring.server.http.tcp_state import (
     StallClock,
@@ -235,7 +242,7 @@ class Connection(asyncio.Protocol):
             self._parser.input_time = self._manager.stall_clock.get_input_time()
         if self._request is None and self._is_input_parsed():
             self._sole_input = data
-        self._may_skip_parser, self._last_bytes = False, data[-5:]
+        self._may_skip_parser, self._last_bytes = False, data[-TAIL_BYTES:]
         self._unparsed += data
         self._advance_requests()
         self._reserve_input()
@@ -341,9 +348,10 @@ class Connection(asyncio.Protocol):
         if not self._is_input_parsed():
             return True
         # The parser skips empty lines between requests.
-        line_end_bytes = len(self._last_bytes) - len(self._last_bytes.rstrip(b"\r\n"))
+        line_end_bytes = count_line_end_bytes(self._last_bytes)
         has_sized_body = bool(request.get_header(b"content-length").lstrip("0"))
-        is_own_end = line_end_bytes == (0 if has_sized_body else 4) < len(self._last_bytes)
+        own_bytes = request.line_end_bytes if has_sized_body else len(HEAD_END)
+        is_own_end = line_end_bytes == own_bytes < len(self._last_bytes)
         return not is_own_end or has_unread_input(self.transport)
 
     def _has_input_ended(self) -> bool:

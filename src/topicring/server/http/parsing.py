@@ -15,6 +15,7 @@ MAX_HEADER_COUNT = 64
 MAX_HEAD_BYTES = 512 << 10
 _CACHED_TARGET_COUNT = 64
 HEAD_END = b"\r\n\r\n"
+TAIL_BYTES = len(HEAD_END) + 1  # Enough to see whether an empty line follows a request.
 _MAX_TEMPLATE_BYTES = 2048
 _CONTENT_LENGTH_PATTERN = re.compile(rb"(?i)(\r\ncontent-length: )\d+(?=\r\n|$)")
 
@@ -31,6 +32,7 @@ class Request(msgspec.Struct, gc=False):
     body: bytearray  # Received, and not yet taken by `Connection.read_body`.
     is_complete: bool = False
     input_time: float = 0.0  # By the loop's clock, its last byte arrived no earlier.
+    line_end_bytes: int = 0  # At the end of its body, once that is complete.
 
     def get_header(self, lowercase_name: bytes) -> str:
         return self.headers.get(lowercase_name, b"").decode(errors="replace").strip()
@@ -130,6 +132,7 @@ class RequestParser:
     def on_message_complete(self) -> None:
         if self.receiver is not None:
             self.receiver.is_complete, self.receiver.input_time = True, self.input_time
+            self.receiver.line_end_bytes = count_line_end_bytes(self.receiver.body[-TAIL_BYTES:])
         self.is_in_message, self.discarded_bytes = False, 0
         self.receiver, self._target, self._headers = None, b"", {}
         self._is_in_body, self._header_count, self._head_bytes = False, 0, 0
@@ -144,6 +147,10 @@ class RequestParser:
     def _fail_parsing(self, reason: str) -> None:
         self.failure = reason
         raise ValueError(reason)  # Only an exception stops the parser.
+
+
+def count_line_end_bytes(data: bytes | bytearray) -> int:
+    return len(data) - len(data.rstrip(b"\r\n"))
 
 
 def build_head_template(data: bytes, request: Request) -> bytes | None:
