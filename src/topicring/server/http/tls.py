@@ -119,7 +119,7 @@ class TlsTransport(TlsStream):
                 self._protocol = self._create_protocol()
                 self._protocol.connection_made(cast(asyncio.Transport, self))
                 self._handshake_ended.set()
-            # Each read returns a whole record. Reading until an exception would cost a further read.
+            # Each read returns a whole record. Reading until an exception would cost one more.
             while self._incoming.pending:
                 if not (chunk := self._record_layer.read(RECORD_BYTES)):
                     return False
