@@ -5,10 +5,12 @@ from unittest import mock
 
 import pytest
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.limit_steps import get_size, remove_limits
 from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.script import define_script_test, run_script
 from topicring.protocol import steps
+from topicring.raft.driver.checkpoints import CheckpointSchedule
 from topicring.replica.space import IDLE_CHECK_PERIOD
 
 OPTIONS = {
@@ -26,26 +28,35 @@ async def limit_disks(nodes, size_ratio):
     assert not any(node.replica.space.warning.message for node in nodes)
 
 
-@pytest.mark.parametrize("resource", ["disk", "memory"])
-def test_voter_installs_a_snapshot_beside_its_old_copy_after_a_power_cut(resource):
+def restart_beside_old_copy(resource, later_write_count):
+    """The other voters have `later_write_count` writes of about 110 KB after their checkpoints."""
+
     async def cut_power(controller):
         exchange, [group_id] = controller.exchange, controller.get_group_ids()
         leader, node, *others = controller.get_voters(group_id)
         client = controller.client
 
+        async def update_rows():
+            request = client.create_registration(
+                "publisher", [[0.5, 0.5]] * 200, list(map(str, range(200)))
+            )
+            await controller.send_write(request, leader)
+
         async def update_until_checkpoints(nodes):
             index = leader.replica.log.last_index + 10
             while any(member.drive.image.replica.snapshot.point.index < index for member in nodes):
-                request = client.create_registration(
-                    "publisher", [[0.5, 0.5]] * 200, list(map(str, range(200)))
-                )
-                await controller.send_write(request, leader)
+                await update_rows()
 
         await update_until_checkpoints([node])
         if resource == "disk":
             await limit_disks([node], 2.9)
         node.kill()
         await update_until_checkpoints([leader, *others])
+        for member in (leader, *others):
+            await member.process.run(member.replica.log.request_checkpoint())
+        with mock.patch.object(CheckpointSchedule, "is_due", return_value=False):
+            for _ in range(later_write_count):
+                await update_rows()
         available_memory = (
             int(1.7 * get_size(leader).memory_bytes) if resource == "memory" else 1 << 50
         )
@@ -59,6 +70,19 @@ def test_voter_installs_a_snapshot_beside_its_old_copy_after_a_power_cut(resourc
         remove_limits(exchange)
 
     run_script(cut_power, (5,), **OPTIONS)
+
+
+@pytest.mark.parametrize("resource", ["disk", "memory"])
+def test_voter_installs_a_snapshot_beside_its_old_copy_after_a_power_cut(resource):
+    restart_beside_old_copy(resource, later_write_count=80)
+
+
+@mark_open_bug(
+    "10.331: an elector must store its leader's whole log before any of it commits",
+    match="no convergence",
+)
+def test_voter_with_a_small_disk_catches_up_with_a_long_log_after_a_power_cut():
+    restart_beside_old_copy("disk", later_write_count=140)
 
 
 @define_script_test(3, **OPTIONS, is_metadata_compressible=True, has_small_files=True)
