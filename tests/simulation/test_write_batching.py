@@ -5,6 +5,7 @@ from unittest import mock
 from tests.support.simulation.health_steps import get_voters, register_batch
 from tests.support.simulation.script import define_script_test, run_script
 from tests.support.simulation.write_steps import delete_absent_key
+from topicring.coordinator import writes
 from topicring.protocol.compression import get_decompressed_size
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.replica.replica import Replica
@@ -67,7 +68,7 @@ async def test_reharvest_beside_queries_takes_an_append_a_heartbeat_and_probes_n
 
     with (
         mock.patch.object(Replica, "is_serving_queries", True),
-        mock.patch.object(commit, "BULK_BATCHING_PERIOD_PER_PEER", 0.1),  # As for 1,000 peers.
+        mock.patch.object(writes, "BATCHING_PERIOD_PER_PEER", 0.1),  # As for 1,000 peers.
         mock.patch.object(machine, "track_entries", wraps=machine.track_entries) as tracker,
         mock.patch.object(Link, "start_probe", record_probe),
     ):

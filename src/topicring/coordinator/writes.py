@@ -44,7 +44,6 @@ from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.protocol.method import NoReplyError, NotSentError
 from topicring.protocol.replica_messages import (
     AUTHORIZED_WRITE,
-    BULK_BATCHING_PERIOD,
     CONGESTION_MESSAGE,
     MAX_DELETED_KEYS,
     MAX_WRITE_BYTES,
@@ -98,6 +97,9 @@ OUTAGE_BACKOFF = 1.2
 OVERLOAD_BACKOFF_PER_ROW = 0.003
 # The leader times out before the call expires, so that its refusal can still arrive.
 LEADER_TIMEOUT_FRACTION = 0.8
+# A bulk request reaches every range, so the leaders of a larger ring hold it for longer.
+BATCHING_PERIOD_PER_PEER = 0.001
+MIN_BATCHING_PERIOD = 0.025
 
 _FINAL_REFUSALS = (
     RequestExpiredError,
@@ -283,6 +285,7 @@ class _RoutedWrite:
         self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, max(timeout, 0) / 4)
         is_large = len(keys) > 1 and len(keys) * mean_row_bytes >= MIN_BULK_BYTES
         self.is_bulk = is_large or len(keys) >= MIN_BULK_ROWS
+        self.batching_period = _compute_batching_period(context) if self.is_bulk else 0.0
 
     async def run_registration(
         self, batch: DescriptorBatch, request_id: bytes, cuts: Sequence[int]
@@ -476,7 +479,7 @@ class _SpanWrite:
             message,
             LEADER_TIMEOUT_FRACTION * timeout,
             may_relay=True,
-            batching_period=BULK_BATCHING_PERIOD if self._write.is_bulk else 0.0,
+            batching_period=self._write.batching_period,
             start_deadline=min(leader_time + start_timeout, start_limit),
             condition=self._write.build_condition(message, self._rows, self._get_remaining_time()),
             token=self._write.token,
@@ -628,6 +631,11 @@ class _SpanWrite:
 
     def _get_remaining_time(self) -> float:
         return max(0.0, self._write.deadline - self._context.runtime.get_time())
+
+
+def _compute_batching_period(context: CoordinatorContext) -> float:
+    peer_count = sum(len(route.record.members) for route in context.range_map.routes)
+    return max(BATCHING_PERIOD_PER_PEER * peer_count, MIN_BATCHING_PERIOD)
 
 
 def _find_earliest_position(positions: set[LogPosition]) -> LogPosition | None:

@@ -235,7 +235,7 @@ class RowOutcome(enum.IntEnum):
 
 # Bounds the time for which one log entry occupies a connection or the event loop.
 MAX_WRITE_BYTES = 256 << 10
-# A leader of a large ring holds a bulk write for up to this long.
+# The limit of `WriteRequest.batching_period`.
 BULK_BATCHING_PERIOD = 1.0
 MAX_DELETED_KEYS = 1024  # Each takes several cache misses.
 
@@ -253,7 +253,7 @@ class WriteRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fie
     write: Registration | Deletion  # At most MAX_WRITE_BYTES of rows or keys.
     timeout: float
     may_relay: bool = False  # A follower passes the write to its leader instead of redirecting.
-    batching_period: float = 0.0  # Positive for a bulk write. The leader chooses the hold.
+    batching_period: float = 0.0  # Positive for a bulk write, which may wait this long for others.
     # By the leader's wall clock. `timeout` cannot count the time that the request spends in the
     # network, or in the socket buffer of a paused relay or leader.
     start_deadline: float = math.inf
@@ -264,7 +264,7 @@ class WriteRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fie
     @property
     def hold_duration(self) -> float:
         """How long a healthy leader may hold it. Probing the links meanwhile would wake them."""
-        return BULK_BATCHING_PERIOD if self.batching_period else 0.0
+        return min(self.batching_period, BULK_BATCHING_PERIOD)
 
 
 class WriteReply(msgspec.Struct, array_like=True, tag=1, gc=False):

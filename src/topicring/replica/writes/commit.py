@@ -17,7 +17,6 @@ from topicring.model.request_id import (
 )
 from topicring.protocol.commands import AttributedWrite, Write, decode_write
 from topicring.protocol.replica_messages import (
-    BULK_BATCHING_PERIOD,
     DeadlinePassed,
     Deletion,
     Registration,
@@ -43,8 +42,6 @@ SMALL_BATCHING_PERIOD = 0.025
 SHORTAGE_BUSY_SHARES = 0.7, 0.85
 SHORTAGE_BATCHING_PERIOD = 0.15
 MIN_EFFICIENT_WRITES = 4
-# A bulk request reaches every range, so a larger ring holds it for longer.
-BULK_BATCHING_PERIOD_PER_PEER = 0.001
 # A range's share of a batch is small below this many rows, unless the range is being loaded.
 MIN_EFFICIENT_ROWS = 32
 # An append of small writes takes along the bulk writes that have been held for this share.
@@ -67,7 +64,7 @@ async def commit_write(
         return DeadlinePassed(wall_time)  # A coordinator that still waits corrects its offset.
     cost, is_bulk = compute_write_cost(write), request.batching_period > 0
     batcher = replica.bulk_batcher if is_bulk else replica.small_batcher
-    period, is_deferrable = _get_hold_limits(context, replica, write, is_bulk)
+    period, is_deferrable = _get_hold_limits(context, replica, request, write)
     hold = batcher.hold_write(cost, min(period, request.timeout / 4), is_deferrable)
     try:
         if hold:
@@ -162,20 +159,18 @@ async def _append_in_turn(
 
 
 def _get_hold_limits(
-    context: ReplicaContext, replica: Replica, write: Write, is_bulk: bool
+    context: ReplicaContext, replica: Replica, request: WriteRequest, write: Write
 ) -> tuple[float, bool]:
     """Return the `period` and `is_deferrable` of a write's hold."""
-    if not is_bulk:
+    if request.batching_period <= 0:
         busy_share = context.endpoint.overload.host_load.get_busy_share(context.runtime.get_time())
         period = SHORTAGE_BATCHING_PERIOD * compute_shortage(busy_share, *SHORTAGE_BUSY_SHARES)
         is_efficient = replica.small_batcher.held_count + 1 >= MIN_EFFICIENT_WRITES
         if period > SMALL_BATCHING_PERIOD and not is_efficient:
             return period, True
         return SMALL_BATCHING_PERIOD, False
-    peer_count = len(replica.range_map.routes) * len(replica.log.configuration.members)
-    period = max(BULK_BATCHING_PERIOD_PER_PEER * peer_count, SMALL_BATCHING_PERIOD)
     is_small_share = write.row_count < MIN_EFFICIENT_ROWS and not replica.is_loading
-    return min(period, BULK_BATCHING_PERIOD), is_small_share
+    return request.hold_duration, is_small_share
 
 
 def _get_wall_time(context: ReplicaContext, replica: Replica) -> float:
