@@ -38,7 +38,7 @@ Our first rule was one reader for each 150 searches a second. But a further read
 So further readers count half. With 150 for each voter, 1,000 peers at 3,000 queries a second still had 90 further readers, which took 2.3 cores.
 A range now gets a reader for each 90 searches a second beyond 900, and all 20 at about 2,200. Further readers are chosen between standby slots, where they get the most callers.
 
-A member's rate is smoothed over 10 s, and was reported every 4 s. It is now also reported after 128 searches, and the leader undoes the smoothing from the trend of 3 s. On real processes, a range whose rate rose from 250 to 900 had further readers about 3 s later.
+A member's rate is smoothed over 10 s, and was reported every 4 s. It is now also reported after 128 searches, and the leader undoes the smoothing from the trend of 3 s. On real processes, a range whose rate rose from 250 to 900 had further readers within about 3 s.
 A count alone would let 5 readers saturate on wide vectors, so members also report the time of wide scans and costly filters.
 
 ## Turns on duty
@@ -63,7 +63,28 @@ A hash therefore gives those readers the same share of the substitutes' calls th
 
 ## Results
 
-RESULTS
+60 peers in 3 groups of 20, on 4 cores of a shared machine, with 800 `embedding` queries and 30 single writes a second. Then a leader and two other voters were killed. Two runs each, alternately.
+A peer here coordinates 4 times the queries that it does among 1,000, so the mean is higher and the saving smaller. The new build has other changes to writes too, and 150 and then 180 searches a second for each voter.
+
+| | 0.6.0 | With standby members |
+|---|--:|--:|
+| Readers of a range | 20 | 6 to 7; 5 |
+| Cores | 1.83; 1.84 | 1.76; 1.76 |
+| CPU of a reader that does not lead, ms a second | 30; 30 | 60; 76 |
+| CPU of a standby member, ms a second | | 15; 16 |
+| Busiest peer's CPU over the mean | 1.6; 1.6 | 2.6; 3.0 |
+| Query p99, ms | 22; 11 | 13; 9 |
+| Query p99 with the kills, ms | 11; 13 | 84; 11 |
+| Misses, also with the kills | None | None |
+
+We did not isolate the 84 ms. In that stage, the standby members' CPU also doubled, as it does when the machine is busy.
+Standby members alone, switched on and off in one build, with 650 `topics` queries and one run each: 1.14 cores against 1.44. With 1,300 queries, 60% of them on one topic, both took 2.06 to 2.07 cores, and the busiest peer had 3.2 times the mean against 1.8.
+
+In the simulator's scale model (120 peers in 4 regions, 8 readers of 20, one seed), peak load took 25 to 26 cores against 30 to 32. A silent host caused no miss in either. During a region's cut, the other regions missed
+nothing in either; in the 10 s after its return, the region itself missed 9.8% against 6.4%.
+
+On 1,000 peers, before the turns on duty, the first run had 5 readers at rest and about 7 under load. Queries alone took 14.7 cores against 14.3, and single writes 4.6 against 6.1, with other changes.
+At harvest load the machine still saturated, and missed 28% against 1 to 9%. That build had also stopped holding single writes on a busy host, and we did not separate the two.
 
 ## Wrong guesses
 
