@@ -8,7 +8,7 @@ A review counted five places that measure how late the event loop is, and propos
 | `measure_lag`, for health reports and `doctor` | 10 ms, for 0.5 s, on request | A mean that a leader can compare with its voters' |
 | `LeadershipTransfer` | 0.5 s, only on a leader | One timer's lateness, split into waiting for a core and being paused |
 | `Driver.detect_stall` | None: it reads the deadline of the Raft timer | To notice a pause before the first request after it is handled |
-| `StallClock` | 0.25 s, or [1 s until a request needs it](standby-members.md#idle-timers) | The earliest time at which waiting HTTP input can have arrived |
+| `StallClock` | 0.25 s | The earliest time at which waiting HTTP input can have arrived |
 
 The second and third now share `runtime/lag.py`, which replaced three hand-written readings of the CPU counters. The rest stay apart. This was
 decided from the code; no single sampler was built or measured.

@@ -105,7 +105,6 @@ def test_only_a_write_with_later_input_needs_the_ticks(
 
     monkeypatch.setattr(server.coordinator, "register", record_timeout)
     monkeypatch.setattr(StallClock, "get_input_time", lambda _: time.monotonic() - 200)
-    monkeypatch.setattr(StallClock, "require_precision", require_precision := mock.Mock())
     body = '{"vector":[0,0,0],"source":"s"}' + body_end
     with socket.create_connection(("127.0.0.1", server.port)) as writer:
         writer.sendall(
@@ -114,24 +113,7 @@ def test_only_a_write_with_later_input_needs_the_ticks(
             f"Content-Length: {len(body)}\r\n\r\n{body}{later_input}".encode()
         )
         writer.recv(1000)
-    assert (timeouts[0] > 200, require_precision.called) == (is_exact, not is_exact)
-
-
-def test_clock_ticks_rarely_and_errs_early_until_a_request_needs_its_bound():
-    loop = mock.Mock(**{"time.return_value": 100.0})
-    clock = StallClock(loop)
-
-    def run_ticks(count):
-        for _ in range(count):
-            delay, record_tick = loop.call_later.call_args.args
-            loop.time.return_value += delay
-            record_tick()
-
-    run_ticks(10)
-    assert (loop.time(), clock.get_input_time()) == (110.0, 108.0)
-    clock.require_precision()
-    run_ticks(3)
-    assert clock.get_input_time() == loop.time() == 111.5
+    assert (timeouts[0] > 200) == is_exact
 
 
 def test_age_of_a_request_includes_a_suspend_of_the_host(monkeypatch):

@@ -179,7 +179,6 @@ class Connection(asyncio.Protocol):
         bound = self._loop.time() - request.input_time
         if bound > age and self._may_have_later_input(request):
             age = bound
-            self._manager.stall_clock.require_precision()
         return self._manager.stall_clock.add_suspend_duration(age)
 
     def has_unacknowledged_bytes(self) -> bool:

@@ -21,21 +21,15 @@ _TCP_INFO = struct.Struct("B51xI")
 
 
 class StallClock:
-    """Bounds how long input can have waited for the event loop, to within one tick.
-
-    Few clients send input whose age the kernel cannot tell, and the ticks would be most of an idle
-    peer's wake-ups. So they are rare until then, and the bound is up to 3 s too early.
-    """
+    """Bounds how long input can have waited for the event loop, to within one tick."""
 
     TICK_PERIOD = 0.25
-    IDLE_TICK_PERIOD = 1.0
     TICK_COUNT = 3  # After a stall, accepting a connection takes several iterations.
     MAX_TOTAL_LAG = 0.05
     MIN_SUSPEND_DURATION = 0.1
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
-        self._tick_period = self.IDLE_TICK_PERIOD
         self._tick_times: deque[float] = deque(maxlen=self.TICK_COUNT)
         self._total_suspend_duration = _measure_total_suspend_duration()
         self._last_suspend = -math.inf, 0.0  # When the loop noticed it, and its duration.
@@ -43,9 +37,6 @@ class StallClock:
 
     def close(self) -> None:
         self._timer.cancel()
-
-    def require_precision(self) -> None:
-        self._tick_period = self.TICK_PERIOD
 
     def get_input_time(self) -> float:
         """Return a time before the recent stall, or the current time if there was none."""
@@ -72,7 +63,7 @@ class StallClock:
         self._detect_suspend()
         self._tick_times.append(self._loop.time())
         self._timer: asyncio.TimerHandle = self._loop.call_later(
-            self._tick_period, self._record_tick
+            self.TICK_PERIOD, self._record_tick
         )
 
 
