@@ -75,10 +75,10 @@ class AppendStream(msgspec.Struct, gc=False):
 class Progress:
     __slots__ = (
         "appended_index", "can_hold_lease", "clock", "confirmed_request", "earlier_synced_index",
-        "grant", "has_readers", "heard_at", "heartbeat_round", "heartbeat_time", "incarnation",
-        "incarnation_round", "is_closed", "is_deferred", "is_standby", "is_urgent", "last_request",
-        "lease", "leased_request", "max_clock_offset", "member", "min_clock_offset", "monitor",
-        "needs_heartbeat", "pending_requests", "read_busy_share", "read_rate", "round",
+        "grant", "has_been_idle", "has_readers", "heard_at", "heartbeat_round", "heartbeat_time",
+        "incarnation", "incarnation_round", "is_closed", "is_deferred", "is_standby", "is_urgent",
+        "last_request", "lease", "leased_request", "max_clock_offset", "member", "min_clock_offset",
+        "monitor", "needs_heartbeat", "pending_requests", "read_busy_share", "read_rate", "round",
         "selected_index", "sequence", "standby_deadline", "stream", "sync_index", "synced_at",
         "synced_index", "window",
     )  # fmt: skip
@@ -119,6 +119,7 @@ class Progress:
         self.monitor = ProgressMonitor(target_index)
         self.clock = MemberClock()
         self.is_closed = False
+        self.has_been_idle = False  # As a deferred member, since it was last unreachable.
 
         self.last_request = 0
         self.leased_request = 0  # The last request that was answered with a lease.

@@ -7,7 +7,7 @@ No safety rule depends on this: the commit rule still checks the lease of every 
 | A deferred member is served earlier | With |
 |---|---|
 | For an entry that is neither a write nor deferrable | The entries, and later their commit |
-| Once it lacks `_MAX_BACKLOG_BYTES` | The entries |
+| Once it lacks `_MAX_BACKLOG_BYTES`, or half of its send window | The entries |
 | While it is impaired, owes a reply or a sync, or needs a grant | Every heartbeat |
 | While its status reports a read | Every append and commit: it is not deferred |
 """
@@ -24,7 +24,7 @@ from topicring.raft.core.tracker import GroupTracker
 
 # Bounds the entries that all members keep in memory for a deferred one, and its delay on leaving.
 _MAX_BACKLOG_BYTES = 1 << 20
-_BACKLOG_CHECK_BYTES = 128 << 10
+_BACKLOG_CHECK_BYTES = 32 << 10
 
 
 class StandbySchedule:
@@ -73,6 +73,9 @@ class StandbySchedule:
                 and follower.synced_index >= follower.stream.due_index
                 and self._health.get_impairment(follower, now) is None
             )
+            follower.has_been_idle = is_idle or (
+                follower.has_been_idle and self._tracker.is_reachable(follower, now)
+            )
             if is_idle:
                 follower.heard_at = now  # It owes no reply, so it is not silent.
                 follower.clock.wall_time = -math.inf  # An old reading would shorten the deadlines.
@@ -94,5 +97,7 @@ class StandbySchedule:
         return [
             follower
             for follower in self._tracker.deferred.values()
-            if log.count_bytes(follower.stream.due_index, log.last_index) >= max_bytes
+            # On a full link, a larger batch would arrive after the member's grant has expired.
+            if log.count_bytes(follower.stream.due_index, log.last_index)
+            >= min(max_bytes, follower.window.max_bytes // 2)
         ]

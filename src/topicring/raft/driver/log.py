@@ -308,7 +308,8 @@ class ReplicatedLog(Driver):
         now, tracker = self._runtime.get_time(), leader.tracker
         return any(
             follower.appended_index < self._log.commit_index
-            and not follower.is_standby
+            # A standby member counts only after a start or an outage.
+            and not (follower.is_standby and follower.has_been_idle)
             and leader.health.get_impairment(follower, now) is not None
             and tracker.is_reachable(follower, now)
             and not leader.needs_snapshot(follower)
