@@ -72,7 +72,33 @@ The branches of flow control add about 25 bytecodes to a message, which these sa
 
 The ring sustained about 2,000 queries a second. At 3,500 for 8 s, it answered 1,900 to 2,200 a second within 300 ms from the second second on. One second after that load ended,
 the p99 was 5 ms and nothing was refused. The whole run took 6.9 searches for each answer, as without overload: 46 of 11,950 refusals came after a call.
-So refusals waste almost no searches here, and shedding is unchanged. One burst at 75% of the capacity refused 19 queries, in a second whose p99 was 381 ms.
+So refusals waste almost no searches in this ring. One burst at 75% of the capacity refused 19 queries, in a second whose p99 was 381 ms.
+
+## Saturation among 1,000 peers
+
+That machine behaved differently. At a harvest load that saturated it, an entry peer's query cost 5 ms instead of 1.8, and 22% of the logged slow queries ended in a 429,
+half of those after a single refusal. Neither 60 peers on four cores nor on one reproduced that. These changes follow from those logs and the code. Only the first was timed.
+
+| Change | Effect |
+|---|---|
+| A call leaves the cached partners only if its partner sheds *this* read. Before, any report made it scan all reports and rank all members. | None measurable with 100 injected reports, groups of 10 and 4.5 calls: 0.99 before and 1.005 after, against no reports. It only removes work. |
+| The first retry after a refusal keeps the read's priority | With every reader reporting a level, it was never admitted, and the read's other searches were lost. |
+| The postponed hedges of a read share a timer | One wake-up for each check, not one for each late call |
+| A lagging peer with few requests samples every 0.3 s, not 0.1 s | Sampling took about 5% of a saturated core. Such a peer now starts to shed after about 1.5 s instead of 0.6, by calculation. |
+| A shedding peer logs no burst of slow requests | 1,000 peers had written 4,400 lines for queries in the first 10 s. |
+
+### Delegating to a warm peer
+
+With readers at 700 searches a second, an entry peer passed each query to one of them. Cells are the CPU per query, and the median latency, against no delegation.
+
+| Delegate | At 700 queries a second | Near saturation |
+|---|---|---|
+| Any of those readers, each with 90 queries a second | 1.07; 1.14 | 1.00; 1.5 |
+| The home range's, which saves a call | 0.98; 1.34 | 0.95; 2.3 |
+| One for all queries, which changes every second | 1.01; 1.36 | 1.04; 4.5 |
+| One that never changes, at 40% of a core | 0.93; 1.12 | Not run |
+
+At 90 queries a second the coordinator's code is still cold. One delegate for all is warm, but on a busy machine it gets only its fair share of a core.
 
 ## Wrong guesses
 
@@ -87,4 +113,3 @@ So refusals waste almost no searches here, and shedding is unchanged. One burst 
 
 Kernel TLS: this kernel lacks it, and Python offers it only for an `SSLSocket` from 3.12 on. Nor can Python 3.11 choose a TLS 1.3 cipher. The AES-GCM arithmetic is
 small beside OpenSSL's cold code: decrypting and encrypting take 8% of a query, the `write` calls 13%, and waking and reading 15%.
-An idle peer's `StallClock` causes 4 of its 6 wake-ups a second. It is a [safety rule](loop-lag.md), and the kernel keeps no arrival time for the first of two pipelined requests.

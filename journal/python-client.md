@@ -93,3 +93,19 @@ batch; there its medians are 7 to 10% worse, with overlapping ranges. Prefetchin
 the clients was only reasoned about: it needs a thread in one and a task in the other.
 
 `export` also loaded NumPy (93 ms) because it shared a module with `import`. It now has its own.
+
+## llhttp instead of `http.client`
+
+`http.client` reads headers with the `email` package, which took a third of a query's profile, and it writes the head and the body separately. The blocking client now
+formats its own head, and httptools, which the server needs anyway, parses the response. Both transports ran in one process against 5 peers on a shared machine, in alternating
+blocks of 100 top-20 queries. Cells are the medians of three runs, in µs.
+
+| | `http.client` | llhttp |
+|---|---|---|
+| The client's CPU | 274, 284, 311 | 130, 116, 170 |
+| The entry peer's CPU | 254, 320, 342 | 205, 213, 304 |
+| Latency | 650, 719, 828 | 430, 459, 738 |
+
+The peer probably gains because a request that arrives in one read can [skip its parser](query-path.md#changes). The transport's import fell from about 20 to 15 ms.
+httptools wraps any exception of a callback in an error of its own, so Ctrl-C during parsing would have counted as a broken response. The client unwraps it.
+`AsyncClient` is unchanged, and takes two to three times the CPU of the blocking one.
