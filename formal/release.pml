@@ -24,6 +24,7 @@ bool is_waiting;
 
 byte holder_term = 1, incarnation = 1, request, cancelled_request, released_request;
 bool has_lease;
+byte resigned_term;  /* The holder led this term, and has released its lease in `TimeoutNow`. */
 
 Status statuses[SLOTS];
 Grant grants[SLOTS];
@@ -60,6 +61,9 @@ end:
         assert(is_waiting || !has_lease)
     }
     :: d_step {  /* The leader grants a lease. */
+#ifndef WITHOUT_STEP_DOWN_AT_RELEASE
+        resigned_term != term &&
+#endif
         last_request > 0 ->
         leased_request = last_request;
         is_waiting = true;
@@ -92,10 +96,18 @@ end:
         cancelled_request = request
 #endif
     }
+    :: d_step {  /* The holder is the leader, and resigns. */
+        holder_term == term ->
+        resigned_term = term;
+        has_lease = false;
+        released_request = request;
+        cancelled_request = request
+    }
     :: d_step {  /* An election. */
         term < TERMS ->
+        is_waiting = resigned_term != term;
+        assert(is_waiting || !has_lease);
         term++;
-        is_waiting = true;
         last_request = 0;
         leased_request = 0
     }

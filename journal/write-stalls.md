@@ -44,7 +44,7 @@ of 0.8 s gave 7.7 s in 734, and of 0.4 s gave 6.1 s. But 2 of 700 runs with 15 p
 queued behind 6 s of backlog. A leader that has seen any lag now samples again after 10 ms.
 
 The remaining tail is a diagnosis of 2 to 3 s, followed by the 3.5 s lease of a member that cannot release it. The lease is
-also the floor after a crash. A resigning leader could release its lease in `TimeoutNow`, which needs a change of `formal/release.pml`.
+also the floor after a crash. A resigning leader [now releases its lease](bugs/bug-10.300-resigned-leader-keeps-lease.md) in `TimeoutNow`.
 
 Deleting all of `_wait_while_leading` was wrong. In seed 3955 on 69d1a24, a batch crossed a thin downlink to a leader that had
 resigned. The link made progress, so it never counted as stalled. A batch that was sent to the leader now moves when the record

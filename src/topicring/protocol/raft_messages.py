@@ -137,6 +137,8 @@ class Vote(_Message, frozen=True, tag=3):
 class TimeoutNow(_Message, frozen=True, tag=4):
     """From a leader to its successor: campaign without a pre-vote."""
 
+    has_released_lease: bool = False  # The sender has stepped down, and has no lease in this term.
+
 
 class TermAnnouncement(_Message, frozen=True, tag=5):
     """The sender is running in `term`. Sent at its start, and in reply to an older term."""

@@ -720,6 +720,21 @@ class StandbyClockFuzzer(StandbyFuzzer, ClockFuzzer):
     _create_group = ClockFuzzer._create_group
 
 
+class ResignationFuzzer(Fuzzer):
+    """Leaders resign, and are then often cut off."""
+
+    def _do_repair(self):
+        """The base class always takes this action, so every seed has resignations."""
+        super()._do_repair()
+        for server in self._sample_leaders():
+            voter_ids = [key for key in server.local.get_voter_ids() if key != server.member_id]
+            if voter_ids and self._rng.random() < 0.3:
+                server.resign(self._rng.choice(voter_ids))
+                self.group.counters["resignations"] += 1
+                if self._rng.random() < 0.5:
+                    self.group.isolate_members(server.id)
+
+
 def run_seeds(seeds, fuzzer_class=Fuzzer):
     counters = Counter()
     for seed in seeds:

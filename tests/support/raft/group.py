@@ -291,6 +291,10 @@ class Server:
         self.node.leader.begin_transfer(member_id, self.now)
         self.advance()
 
+    def resign(self, successor_id):
+        self.node.leader.resign([successor_id])
+        self.advance()
+
     def set_standby_members(self, *member_ids):
         self.node.leader.set_standby_members(member_ids, self.now)
         self.advance()

@@ -71,6 +71,9 @@ class Campaign:
         self._deferred_until = -math.inf
         self._started_at = now
         self.is_pre_vote = is_pre_vote
+        # It ended the previous term without a lease, so only this term's leader can have given it
+        # one. formal/release.pml checks this.
+        self.released_id: MemberId | None = None
         self.retry_deadline = now
         self.votes: dict[MemberId, Vote] = {}
         self.lease_horizons: dict[MemberId, float] = {}  # On the local clock.

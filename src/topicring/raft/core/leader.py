@@ -71,6 +71,7 @@ class Leader:
         self._standby = StandbySchedule(local, self.tracker, self.health)
         self.successor_id: MemberId | None = None
         self.must_step_down = False
+        self.resigned_to_id: MemberId | None = None
         self.durable_index = 0  # Committed, and on the disks of COPY_COUNT voters.
         self.reply_index = 0  # The writes up to here are durable, and any majority can tell.
         # Each entry that stores a `durable_index` on the voters' disks, with that index.
@@ -179,10 +180,9 @@ class Leader:
     def resign(self, successor_ids: Iterable[MemberId]) -> None:
         """Step down although entries are uncommitted. The longest log is the likeliest to win."""
         followers = self.tracker.followers
-        successor_id = max(
+        self.resigned_to_id = max(
             successor_ids, key=lambda successor_id: followers[successor_id].appended_index
         )
-        self._local.send_message(successor_id, TimeoutNow(self._local.term))
         self.must_step_down = True
 
     def schedule_heartbeat(self, member_id: MemberId) -> None:
@@ -405,6 +405,9 @@ class Leader:
             # Deadlines need 5 voters. With 3 of their disks gone, too few clocks could end them.
             deadline = -math.inf
         self._update_members(LeaseBound(expiry, deadline), now)
+        for member_id, follower in self.tracker.followers.items():
+            if member_id == campaign.released_id:
+                follower.lease = LeaseBound()
         for voter_id, vote in campaign.votes.items():
             if (voter := self.tracker.followers.get(voter_id)) is not None:
                 voter.clock.record_wall_time(vote.wall_time, now)

@@ -135,7 +135,11 @@ class Node:
         if self.leader is not None:
             self.leader.advance(now)
             if self.leader.must_step_down:
+                successor_id = self.leader.resigned_to_id
                 self._step_down(now)
+                if successor_id is not None:
+                    local.lease.release()  # Only now, because a leader renews its own lease.
+                    local.send_message(successor_id, TimeoutNow(local.term, True))
         if self._unsynced_vote is not None and local.is_hard_state_synced:
             local.outbox.append(self._unsynced_vote)
             self._unsynced_vote = None
@@ -218,7 +222,7 @@ class Node:
             case VoteRequest():
                 self._handle_vote_request(sender_id, message, now)
             case TimeoutNow() if self._can_campaign(now):
-                self._begin_election(now)
+                self._begin_election(now, sender_id if message.has_released_lease else None)
 
     def _handle_append(self, leader_id: MemberId, append: Append, now: float) -> None:
         if self.leader is not None:
@@ -328,12 +332,13 @@ class Node:
         if self._campaign is not None:
             self._campaign.send_requests(now)
 
-    def _begin_election(self, now: float) -> None:
+    def _begin_election(self, now: float, released_id: MemberId | None = None) -> None:
         self._enter_term(self.local.term + 1, now)
         self.local.vote = self.local.id
         self._election_count += 1
         self._reset_election_timer(now)
         self._campaign = Campaign(self.local, now, is_pre_vote=False)
+        self._campaign.released_id = released_id
 
     def _become_leader(self, campaign: Campaign, now: float) -> None:
         self._campaign = None

@@ -281,3 +281,13 @@ def test_heartbeats_overtake_bulk_appends_without_causing_retransmission():
     assert group.commit_write(bytes(1 << 20)) == pytest.approx(2.0, abs=0.01)
     assert bulk_count == 5
     assert all(server.has_lease and server.local.leader_id == 1 for server in group.running)
+
+
+def test_no_write_waits_for_a_resigned_leader_that_is_then_cut_off():
+    group = Group(5).start()
+    group.run_for(1)
+    group[1].resign(2)
+    group.isolate_members(1)
+    assert not group[1].has_lease
+    assert group.run_until(lambda: group[2].is_leader) < 0.1
+    assert group.commit_write() < 0.1

@@ -9,6 +9,7 @@ from tests.support.raft.fuzzer import (
     DiscardFuzzer,
     Fuzzer,
     QuorumSnapshotFuzzer,
+    ResignationFuzzer,
     RotatingFuzzer,
     SmallSnapshotFuzzer,
     SnapshotFuzzer,
@@ -18,6 +19,7 @@ from tests.support.raft.fuzzer import (
     run_seeds,
 )
 from topicring.raft.core import clocks, rules
+from topicring.raft.core.lease import LeaseHolder
 from topicring.raft.core.progress import LeaseBound
 from topicring.raft.core.standby import StandbySchedule
 from topicring.raft.core.voter_clocks import VoterClocks
@@ -92,6 +94,17 @@ def test_fuzzer_finds_a_stale_lease_if_commits_pass_a_new_standby_member(monkeyp
     monkeypatch.setattr(StandbySchedule, "update_members", forget_leases)
     with pytest.raises(AssertionError, match="stale lease"):
         run_seeds(range(12), StandbyFuzzer)
+
+
+def test_successor_passes_the_released_lease_of_a_resigned_leader():
+    assert run_live_seeds(range(24), ResignationFuzzer)["resignations"] > 30
+
+
+def test_fuzzer_finds_a_stale_lease_if_a_resigned_leader_keeps_it(monkeypatch):
+    monkeypatch.setattr(LeaseHolder, "release", lambda _: None)
+    monkeypatch.setattr(Fuzzer, "_do_crash", lambda _: None)  # A stop would release it too.
+    with pytest.raises(AssertionError, match="stale lease"):
+        run_seeds(range(24), ResignationFuzzer)
 
 
 def test_group_is_safe_while_a_voter_resumes_from_memory_snapshots():
