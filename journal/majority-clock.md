@@ -38,8 +38,8 @@ The plan was a time in the request that founds the group. Every receiver would a
 A founder that stores the group late starts behind: it catches up, or changes its id if that was over 14.2 s. A recovery founds a group of one voter, which is a quorum whatever its clock says.
 
 **That was undone.** An independent tester rebooted a majority. Its new leader started the clock at its wall time, as any leader without one does, so the other voters were 1.8 billion seconds behind, and lost their ids.
-Starting founders at their own wall times would make a new group depend on synchronized clocks. The founder's time in the request, the original plan, avoids both, and was built last.
-It starts at the wall time, so that a later leader without a clock starts near it. It counts from the request's arrival, so founders that store the group seconds apart still agree.
+Starting founders at their own wall times would make a new group depend on synchronized clocks. The sender's wall time in the request, the original plan, made it depend on the administrator's clock.
+Founders now use their own wall times, once their offers have shown that those agree. [Bug 10.380](bugs/bug-10.380-senders-clock-expires-voters.md) compares the options.
 
 ## Evidence
 

@@ -7,8 +7,9 @@ or delayed request can never recreate a voter that has lost its votes.
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Sequence
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
+from topicring.model.clocks import MAX_CLOCK_OFFSET
 from topicring.model.errors import InvalidRequestError
 from topicring.model.ring import (
     COPY_COUNT,
@@ -28,6 +29,7 @@ from topicring.protocol.membership_messages import (
     CREATE_GROUP,
     CREATE_TIMED_GROUP,
     OFFER_MEMBERSHIP,
+    OFFER_TIMED_MEMBERSHIP,
     RESERVE_FOUNDER,
     FoundRequest,
     OfferRequest,
@@ -46,6 +48,20 @@ CALL_TIMEOUT = 4.0
 FOUND_ATTEMPT_COUNT = 3
 RETRY_DELAY = 0.5
 _RESERVATION_TIMEOUT = 25.0  # Longer than the reservations of an interrupted command last.
+
+
+class ClockReading(NamedTuple):
+    """A founder's wall clock, as offsets from two monotonic clocks."""
+
+    own_offset: float  # From the founder's.
+    # Bounds on that from the caller's.
+    min_offset: float
+    max_offset: float
+
+
+class Offer(NamedTuple):
+    member: Member
+    clock: ClockReading | None  # None from a peer of protocol version 6.
 
 
 async def bootstrap_ring(
@@ -123,13 +139,16 @@ async def bootstrap_ring(
         is_direct = False
     _check_seeds_join(peers, seeds_by_peer, peer_by_address)
 
-    def request_offers() -> Awaitable[list[Member]]:
+    def request_offers() -> Awaitable[list[Offer]]:
         """Offers expire, so a retry renews all of them."""
         return asyncio.gather(
-            *(request_offer(endpoint, peer, None, is_voter=peer in voters) for peer in peers)
+            *(
+                request_offer(runtime, endpoint, peer, None, is_voter=peer in voters)
+                for peer in peers
+            )
         )
 
-    members = await _retry_after_timeouts(runtime, request_offers)
+    offers = await _retry_after_timeouts(runtime, request_offers)
     await reserve_all_peers(0.0)  # Every reservation now outlasts every offer.
     ring_id, group_id = generate_id(runtime.rng), generate_id(runtime.rng)
     if replaces_all_rings or max(replaced_ring_ids, default=0) & REPLACING_RING_BIT:
@@ -139,8 +158,10 @@ async def bootstrap_ring(
     if replaced_ring_ids:
         endpoint.add_replaced_ring_ids(replaced_ring_ids)
         await gather_results(*map(identify_peer, addresses))  # Each hello carries them.
-    request = FoundRequest(ring_id, group_id, assign_slots(members), None)
-    await _retry_after_timeouts(runtime, lambda: create_group(runtime, endpoint, request))
+    request = FoundRequest(
+        ring_id, group_id, assign_slots([offer.member for offer in offers]), None
+    )
+    await _retry_after_timeouts(runtime, lambda: create_group(endpoint, request, offers))
     return ring_id
 
 
@@ -204,38 +225,64 @@ async def _retry_after_timeouts(runtime: Runtime, attempt: Callable[[], Awaitabl
 
 
 async def request_offer(
-    endpoint: Endpoint, peer: PeerInfo, current_member_id: MemberId | None, *, is_voter: bool
-) -> Member:
+    runtime: Runtime,
+    endpoint: Endpoint,
+    peer: PeerInfo,
+    current_member_id: MemberId | None,
+    *,
+    is_voter: bool,
+) -> Offer:
     """Return the membership that `peer` will accept in a group founded soon."""
-    request = OfferRequest(current_member_id)
-    return Member(
-        await endpoint.call(peer, OFFER_MEMBERSHIP, request, CALL_TIMEOUT), peer, is_voter
+    request, sent_at = OfferRequest(current_member_id), runtime.get_time()
+    if peer.version < PROTOCOL_VERSION_7:
+        member_id = await endpoint.call(peer, OFFER_MEMBERSHIP, request, CALL_TIMEOUT)
+        return Offer(Member(member_id, peer, is_voter), None)
+    reply = await endpoint.call(peer, OFFER_TIMED_MEMBERSHIP, request, CALL_TIMEOUT)
+    wall_time = reply.wall_time
+    clock = ClockReading(
+        wall_time - reply.monotonic_time, wall_time - runtime.get_time(), wall_time - sent_at
     )
+    return Offer(Member(reply.member_id, peer, is_voter), clock)
+
+
+def choose_clock_offsets(offers: Sequence[Offer]) -> dict[MemberId, float]:
+    """Return the offset of each voter's `GroupClock`; none unless their wall clocks agree.
+
+    A group clock shows the age of a memory snapshot from before the first leader. But a leader
+    whose electors have all rebooted restarts it at its wall time, and any difference then expires
+    correct voters. So it starts here only at a time that each possible first leader would choose.
+    """
+    voters = [offer for offer in offers if offer.member.is_voter]
+    clocks = {offer.member.id: offer.clock for offer in voters if offer.clock}
+    if len(clocks) < len(voters):
+        return {}
+    fastest = max(clock.min_offset for clock in clocks.values())
+    lags = {member_id: max(fastest - clock.max_offset, 0.0) for member_id, clock in clocks.items()}
+    if max(lags.values()) > 2 * MAX_CLOCK_OFFSET:
+        return {}
+    return {member_id: clocks[member_id].own_offset + lag for member_id, lag in lags.items()}
 
 
 async def create_group(
-    runtime: Runtime, endpoint: Endpoint, request: FoundRequest, has_rows: bool = False
+    endpoint: Endpoint, request: FoundRequest, offers: Sequence[Offer], has_rows: bool = False
 ) -> None:
-    """Return once every member has stored the new group.
-
-    Its group clock starts here, so it shows the age of a memory snapshot from before the first
-    leader. It starts at the wall time, as does that of a leader whose electors have all rebooted.
-    """
+    """Return once every member has stored the new group."""
     names = [member.peer.credential_name for member in request.members if member.is_voter]
     if len(set(names)) < len(names):
         raise ValueError(f"a credential must have one slot, but the voters are {names}")
     method = CREATE_FILLED_GROUP if has_rows else CREATE_GROUP
-    is_timed = all(member.peer.version >= PROTOCOL_VERSION_7 for member in request.members)
-    clock_offset = runtime.get_wall_time() - runtime.get_time()
+    clock_offsets = choose_clock_offsets(offers)
 
-    async def deliver_request(peer: PeerInfo) -> None:
+    async def deliver_request(member: Member) -> None:
         for attempts_left in reversed(range(FOUND_ATTEMPT_COUNT)):
             try:
-                if is_timed:
-                    timed_request = request, has_rows, runtime.get_time() + clock_offset
-                    await endpoint.call(peer, CREATE_TIMED_GROUP, timed_request, CALL_TIMEOUT)
+                if member.id in clock_offsets:
+                    timed_request = request, has_rows, clock_offsets[member.id]
+                    await endpoint.call(
+                        member.peer, CREATE_TIMED_GROUP, timed_request, CALL_TIMEOUT
+                    )
                 else:
-                    await endpoint.call(peer, method, request, CALL_TIMEOUT)
+                    await endpoint.call(member.peer, method, request, CALL_TIMEOUT)
                 return
             except CallError:
                 if not attempts_left:
@@ -245,4 +292,4 @@ async def create_group(
     is_split = request.incoming is not None
     first = [member for member in request.members if member.is_voter or is_split]
     for members in (first, [member for member in request.members if member not in first]):
-        await gather_results(*(deliver_request(member.peer) for member in members))
+        await gather_results(*map(deliver_request, members))

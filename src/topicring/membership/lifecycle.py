@@ -231,7 +231,7 @@ class MembershipLifecycle:
         content: Content | None = None,
         *,
         needs_content: bool = False,
-        group_time: float | None = None,
+        clock_offset: float | None = None,
     ) -> None:
         """Become a founder. The sender has committed this peer's removal from its last group.
 
@@ -240,8 +240,7 @@ class MembershipLifecycle:
         member_ids = [member.id for member in request.members]
         is_complete = content is not None or not needs_content
         if (member_id := self._offer.member_id) and member_id in member_ids and is_complete:
-            offset = None if group_time is None else group_time - self._context.runtime.get_time()
-            self._founding = FoundedGroup(request, member_id, content, offset)
+            self._founding = FoundedGroup(request, member_id, content, clock_offset)
             self._offer.withdraw()
             self._changed.notify()
             if self.current:

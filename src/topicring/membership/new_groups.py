@@ -45,7 +45,7 @@ class FoundedGroup:
     request: FoundRequest
     member_id: MemberId
     content: Content | None  # Without it, the first state has no rows.
-    clock_offset: float | None  # Of its `GroupClock`. None beside a peer of protocol version 6.
+    clock_offset: float | None  # Of its `GroupClock`. `founding.choose_clock_offsets` chooses it.
 
     async def store_replica(self, context: ReplicaContext) -> StoredReplica:
         request, state = self.request, RangeState(context.manifest)

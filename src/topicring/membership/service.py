@@ -45,9 +45,11 @@ class MembershipService:
         self._membership = membership
         self._replicas = replicas
         self._disk = context.disk
+        self._runtime = context.runtime
         self._split_rows = SplitRows()
         PeerSlotReservations(context, gossip.range_map)
         endpoint.register(membership_messages.OFFER_MEMBERSHIP, self._handle_offer)
+        endpoint.register(membership_messages.OFFER_TIMED_MEMBERSHIP, self._handle_timed_offer)
         endpoint.register(
             membership_messages.CREATE_GROUP, lambda request, _: self._create_group(request, False)
         )
@@ -88,17 +90,28 @@ class MembershipService:
             raise ForbiddenError("only the exchange's administrator can found its ring")
         return self._membership.offer_member_id(request.current_member_id)
 
+    def _handle_timed_offer(
+        self, request: membership_messages.OfferRequest, sender: Sender
+    ) -> membership_messages.TimedOffer:
+        member_id, runtime = self._handle_offer(request, sender), self._runtime
+        return membership_messages.TimedOffer(
+            member_id, runtime.get_wall_time(), runtime.get_time()
+        )
+
     async def _create_group(
         self,
         request: membership_messages.FoundRequest,
         has_rows: bool,
-        group_time: float | None = None,
+        clock_offset: float | None = None,
     ) -> bool:
         content = (
             self._split_rows.take_content(request.incoming.handoff.id) if request.incoming else None
         )
         await self._membership.create_group(
-            request, content if has_rows else None, needs_content=has_rows, group_time=group_time
+            request,
+            content if has_rows else None,
+            needs_content=has_rows,
+            clock_offset=clock_offset,
         )
         return True
 

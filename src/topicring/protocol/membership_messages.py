@@ -19,6 +19,12 @@ class OfferRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     current_member_id: MemberId | None  # The membership that it would end; None in a new ring.
 
 
+class TimedOffer(msgspec.Struct, array_like=True):
+    member_id: MemberId
+    wall_time: float
+    monotonic_time: float
+
+
 class FoundRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     ring_id: RingId
     group_id: GroupId
@@ -121,13 +127,15 @@ class LocateReply(msgspec.Struct, array_like=True):
 
 
 OFFER_MEMBERSHIP: Method[OfferRequest, MemberId] = Method(50, OfferRequest, MemberId)
+# The same, with the peer's clocks. Needs version 7.
+OFFER_TIMED_MEMBERSHIP: Method[OfferRequest, TimedOffer] = Method(189, OfferRequest, TimedOffer)
 # Takes the id of a `bootstrap` command. Returns the peer's `--join` addresses, or None while
 # another command has reserved it.
 RESERVE_FOUNDER: Method[int, list[str] | None] = Method(160, int, list[str] | None)
 CREATE_GROUP: Method[FoundRequest, bool] = Method(51, FoundRequest, bool)
 # The same, with the rows of `KEEP_SPLIT_ROWS`.
 CREATE_FILLED_GROUP: Method[FoundRequest, bool] = Method(174, FoundRequest, bool)
-# Either of these two, by its flag, and the time at which the group clock starts. Needs version 7.
+# Either of these two, by its flag, and the receiver's group clock offset. Needs version 7.
 CREATE_TIMED_GROUP: Method[tuple[FoundRequest, bool, float], bool] = Method(
     187, tuple[FoundRequest, bool, float], bool
 )

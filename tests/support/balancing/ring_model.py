@@ -255,6 +255,9 @@ class RingModel:
         await asyncio.sleep(COMMIT_DELAY)
         if method is membership_messages.OFFER_MEMBERSHIP:
             return generate_id(self.rng)
+        if method is membership_messages.OFFER_TIMED_MEMBERSHIP:
+            now = asyncio.get_running_loop().time()
+            return membership_messages.TimedOffer(generate_id(self.rng), now, now)
         if method is membership_messages.CREATE_TIMED_GROUP:
             request = request[0]
         else:

@@ -314,9 +314,13 @@ class Rebalancer:
         if not voter_ids <= {state.member.id for state in states if state.is_healthy}:
             return
         ordered = order_founders(learners, self._range_map.get_records())
-        founders = await gather_results(
-            *(request_offer(self._endpoint, m.peer, m.id, is_voter=m.is_voter) for m in ordered)
+        offers = await gather_results(
+            *(
+                request_offer(self._runtime, self._endpoint, m.peer, m.id, is_voter=m.is_voter)
+                for m in ordered
+            )
         )
+        founders = [offer.member for offer in offers]
         target = Participant(generate_id(self._runtime.rng), 0, assign_slots(founders))
         handoff = Handoff(generate_id(self._runtime.rng), edge, _build_participant(own), target)
         with self._driver.capture_writes(edge) as writes:
@@ -333,7 +337,7 @@ class Rebalancer:
                 incoming,
                 log.configuration_position,
             )
-            await create_group(self._runtime, self._endpoint, request, has_rows)
+            await create_group(self._endpoint, request, offers, has_rows)
             await self._driver.transfer_interval(outgoing, writes if has_rows else None)
         await self._driver.finish_handoff(handoff)
 

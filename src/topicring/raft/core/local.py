@@ -146,8 +146,8 @@ class LocalState:
     def check_voter_request(self) -> None:
         """Call when another member addresses this id as a voter. Raises `IdExpiredError`.
 
-        Only a founder beside release 0.6.0 is a voter before it has a group clock. Any other such
-        id may be from a memory snapshot, whose age nothing can show.
+        Only a founder can be a voter before it has a group clock. Any other such id may be from a
+        memory snapshot, whose age nothing can show.
         """
         if self.group_clock.offset is None and self.get_own_voter() is None:
             raise IdExpiredError("it is addressed as a voter, but has never heard a leader")
