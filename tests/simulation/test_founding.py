@@ -9,11 +9,13 @@ import pytest
 
 from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.election_operator import wait_for_election
+from tests.support.simulation.host import WALL_TIME_ORIGIN
 from tests.support.simulation.network import SimulatedNetwork
 from tests.support.simulation.run import run_scenario
 from tests.support.simulation.scenario import build_plain_scenario
 from tests.support.simulation.snapshot_steps import get_member_ids
 from topicring.membership import founding
+from topicring.membership.leadership import rebalancer
 from topicring.membership.new_groups import OFFER_LIFETIME, FoundedGroup
 from topicring.model.errors import ForbiddenError, InvalidRequestError
 from topicring.model.ring import PeerInfo
@@ -140,8 +142,9 @@ def test_founders_that_name_each_other_need_no_answer_from_another_seed():
     run_scenario(build_plain_scenario(), script=run_command)
 
 
-def test_founders_have_one_group_clock_before_their_first_leader():
-    """It shows the age of a memory snapshot from that time, whatever their wall clocks say."""
+@pytest.mark.parametrize("sender_error", [-100.0, 100.0])
+def test_founders_have_one_group_clock_before_their_first_leader(sender_error):
+    """It shows the age of a memory snapshot from that time, whatever the sender's clock says."""
     store_replica, clock_errors = FoundedGroup.store_replica, defaultdict(list)
 
     async def found_and_split(exchange):
@@ -151,29 +154,38 @@ def test_founders_have_one_group_clock_before_their_first_leader():
             mark = decode_watermark(context.disk.read_watermark())
             assert mark.group_clock_offset == stored.group_clock_offset is not None
             group_time = context.runtime.get_time() + stored.group_clock_offset
-            clock_errors[group.request.group_id].append(group_time - exchange.scheduler.now)
+            true_time = WALL_TIME_ORIGIN + exchange.scheduler.now
+            clock_errors[group.request.group_id].append(group_time - true_time)
             return stored
 
-        with mock.patch.object(FoundedGroup, "store_replica", store_and_record):
+        async def split_with_wrong_clock(runtime, endpoint, *arguments, **options):
+            exchange.nodes[endpoint.local.name].host.wall_clock_error = sender_error
+            return await founding.request_offer(runtime, endpoint, *arguments, **options)
+
+        with (
+            mock.patch.object(FoundedGroup, "store_replica", store_and_record),
+            mock.patch.object(rebalancer, "request_offer", split_with_wrong_clock),
+        ):
             founders = await exchange.start_founders(5)
-            founders[1].host.wall_clock_error = 100.0
-            await exchange.run_bootstrap(founders)
-            founders[1].host.synchronize_wall_clock()
+            await exchange.run_bootstrap(founders, wall_clock_error=sender_error)
             for _ in range(5):
                 exchange.add_node()
             await exchange.wait_until_converged()
 
     run_scenario(build_plain_scenario(), script=found_and_split)
     assert [len(errors) for errors in clock_errors.values()] == [5, 5]
+    assert all(abs(error) < 0.3 for errors in clock_errors.values() for error in errors)
     assert all(max(errors) - min(errors) < 0.5 for errors in clock_errors.values())
 
 
-def test_founders_keep_their_ids_if_the_other_three_reboot_and_elect_a_leader():
+@pytest.mark.parametrize("sender_error", [0.0, -30.0, 30.0])
+def test_founders_keep_their_ids_if_the_other_three_reboot_and_elect_a_leader(sender_error):
     """That leader has no group clock, and starts one at its wall time."""
 
     async def reboot_majority(exchange):
-        await exchange.bootstrap_ring(5)
-        nodes = list(exchange.nodes.values())
+        nodes = await exchange.start_founders(5)
+        await exchange.run_bootstrap(nodes, wall_clock_error=sender_error)
+        await exchange.wait_until(lambda: all(node.is_ready for node in nodes))
         rebooted, stopped = nodes[:3], nodes[3:]
         old_ids = get_member_ids(stopped)
         for node in nodes:
@@ -183,8 +195,9 @@ def test_founders_keep_their_ids_if_the_other_three_reboot_and_elect_a_leader():
         await asyncio.sleep(20)
         await wait_for_election(exchange, rebooted[0])
         await exchange.wait_until(lambda: all(node.is_ready for node in rebooted))
+        new_ids = get_member_ids(rebooted)
         start_nodes(stopped)
         await exchange.wait_until(lambda: all(node.is_ready for node in nodes))
-        assert get_member_ids(stopped) == old_ids
+        assert get_member_ids(stopped) == old_ids and get_member_ids(rebooted) == new_ids
 
     run_scenario(build_plain_scenario(), script=reboot_majority)

@@ -100,9 +100,10 @@ class Exchange:
         await self._wait_for_nodes(lambda node: node.peer is not None, "has not started")
         return founders
 
-    async def run_bootstrap(self, founders, name="administrator"):
+    async def run_bootstrap(self, founders, name="administrator", wall_clock_error=0.0):
         """Run `topicring bootstrap` once, and raise its error, if any."""
         host = Host(self.scheduler, name, founders[0].host.region)
+        host.wall_clock_error = wall_clock_error
         process = host.start_process(name)
         try:
             await process.run(self._bootstrap_ring(process, [node.address for node in founders]))

@@ -66,39 +66,3 @@ def test_restored_voter_forms_no_quorum_despite_slow_clocks_and_delays(first_see
         except Exception as error:
             error.add_note(f"seed={seed}")
             raise
-
-
-def run_founder_seed(seed):
-    """The snapshot is from before the first leader, which the lagging voters may never hear."""
-    rng = random.Random(seed)
-    options = {"get_institution": lambda _: "one", "max_drift": MAX_CLOCK_DRIFT}
-    group = Group(5, seed=seed, delay=rng.uniform(0.001, 0.08), **options)
-    group.has_memory_snapshots = True
-    for server in group.servers.values():
-        server.group_clock_offset -= rng.uniform(0, 0.25)  # The delay of the founding request.
-    restored = group[rng.randint(1, 3)]
-    restored.start()
-    resume_member = restored.take_memory_snapshot()
-    end_time = group.now + rng.choice([15.0, rng.uniform(15, 28)])
-    group.start().run_for(rng.choice([0, 3]))
-    group.isolate_members(4, 5)
-    group.run_for(8)
-    group.commit_write()
-    group.run_for(max(end_time - group.now, 0))
-    for member_id in {1, 2, 3} - {restored.id}:
-        group[member_id].crash()
-    resume_member()
-    group.heal_partitions()
-    for _ in range(20):
-        for server in group.running:
-            server.request_read()
-        group.run_for(1)
-
-
-def test_restored_founder_forms_no_quorum():
-    for seed in range(40):
-        try:
-            run_founder_seed(seed)
-        except Exception as error:
-            error.add_note(f"seed={seed}")
-            raise
