@@ -1,5 +1,7 @@
 # Holds that end with the heartbeat
 
+[Group commit](group-commit.md) has replaced these rules, except for the alignment of small shares.
+
 ## Problem
 
 On 1,000 peers, harvest load took 25 cores, which saturates the machine: 0.8% of the queries missed, and the harvest reached 4,300 of 5,000 rows a second.

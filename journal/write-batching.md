@@ -1,5 +1,7 @@
 # Fewer appends: batching, compression and standby members
 
+[Group commit](group-commit.md) has replaced the rules for holds.
+
 ## Problem
 
 On 1,000 peers in groups of 20, a re-harvest of 5,000 rows a second took 16.4 cores, and 500 single writes a second took 8.4. A batch of 750
