@@ -72,6 +72,9 @@ Wrappers read the thread's CPU clock around 50 functions, at 10 writes a second.
 
 No function outside the transport has over 3% of a write, so none was rewritten. A share of 15 rows costs its leader 0.6 ms before the append, of which the ids take 75 µs.
 
+`client_paths.py` on 5 peers, one run beside 0.6.0, showed no difference beyond its noise for HTTP, either client or the command: a single registration took 5 to 6 ms, and 10,000 rows 380 to 470 ms.
+In both, deleting 10,000 ids through a client took 2 to 3 times as long as through HTTP. That was not diagnosed.
+
 ## After a kill
 
 With a voter or the leader of 8 peers killed, every waiting write and batch returned 3.4 to 3.6 s later, and the next ones took 10 ms. So the lease is the whole wait.
