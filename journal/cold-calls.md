@@ -48,11 +48,11 @@ A step's cost therefore depends on how recently the same process ran it.
 | **The same at about 600 a second** | 0.83 (quartiles 0.77, 0.87) | 0.69 |
 | That member also sleeps for 1, 2 or 4 ms after a search, to handle several in one wake-up | 1.07, 1.07, 1.06 of the row above | 1.09, 1.14, 1.01 |
 | A replica first copies a list of the 327 objects on its path, so that their cache misses overlap | 1.00 | 0.99 |
-| **One lag sample for 64 of other peers' reads instead of 16, while there is no lag** | 0.98 | 0.98 |
+| One lag sample for 64 of other peers' reads instead of 16, while there is no lag | 0.98 | 0.98 |
 | **TLS records without `SSLObject`'s two wrapper methods** | 0.99 | 1.00 |
 
-Only the second row is beyond the noise. It is [the choice of readers](readers.md) that uses it. The last two stay because they only remove work: 0.6 of a query's
-16 wake-ups by calculation, and four Python calls for each remote call. Sleeping spreads the replies, so the coordinator wakes more often.
+Only the second row is beyond the noise, and it [did not repeat](#delegating-to-a-warm-peer) on 1,000 peers. The last stays because it only removes work:
+four Python calls for each remote call. Sleeping spreads the replies, so the coordinator wakes more often.
 
 | One step with cold caches, µs, in three pairs | Before | After |
 |---|---|---|
@@ -61,12 +61,12 @@ Only the second row is beyond the noise. It is [the choice of readers](readers.m
 | Counting the hits' bytes with a loop | 14, 17, 18 | 11, 13, 14 |
 | Starting and cancelling a timer, beside one certificate timer for each of 200 or 1,000 links, or beside 10 timers | 41 or 44 | 38 |
 
-All kept changes together, on half of the peers of one ring: 0.99 (0.985 to 1.003 in six windows). The entry took 0.97 and a search 1.01. Two starts of one build differ by more.
+These changes and the last two rows above together, on half of the peers of one ring: 0.99 (0.985 to 1.003 in six windows). The entry took 0.97 and a search 1.01. Two starts of one build differ by more.
 
 ## What the fixes since 0.6.0 cost
 
 From 16,600 samples of the running line, as shares of all CPU: the memory budget 1.1%, the window of reads 0.5%, the check for unsent bytes 0.3%, and the guards of the JSON body 0.1%.
-The branches of flow control add about 25 bytecodes to a message, which these samples cannot separate. That is 2 to 3% in all, of which the changes above return about as much.
+The branches of flow control add about 25 bytecodes to a message, which these samples cannot separate. That is 2 to 3% in all, and it was not won back.
 
 ## Overload
 
@@ -99,14 +99,16 @@ With readers at 700 searches a second, an entry peer passed each query to one of
 | One that never changes, at 40% of a core | 0.93; 1.12 | Not run |
 
 At 90 queries a second the coordinator's code is still cold. One delegate for all is warm, but on a busy machine it gets only its fair share of a core.
+On 1,000 peers, with the variants switched at run time, neither delegation nor the concentration of reads won. So the 0.83 above did not transfer.
 
 ## Wrong guesses
 
 - We expected a coordinator to wake for each reply. It wakes 3.7 times for 7 calls, and by the counts of 1,000 peers about 4 times for 11.4. Its rounds need 3.6.
   Sending the requests takes as long as the first searches, so the replies are waiting together.
 - [An earlier pass](query-path.md#at-1000-peers) found no gain from three times the rate, and concluded that concentration needs too many links. Its peers were still
-  cold at that rate. The gain begins where a process runs about every 2 ms.
-- Sparser lag samples at first applied to every peer. One with 4 reads a second then reported an outdated lag level for 16 s, and a test saw queries delegated to busy hosts.
+  cold at that rate. Among 60 peers the gain begins where a process runs about every 2 ms, but its conclusion held on 1,000.
+- Sparser lag samples seemed harmless, and were committed twice: for every peer, and then only for those with frequent reads. Both made a host's lag level late. In 8 simulated runs,
+  a peer went on delegating to busy hosts for 100 to 120 queries instead of 40 to 80, and a test failed now and then. They were removed.
 - A heap with the timers of 1,000 links was expected to cost over 12 µs for each other timer. It costs about 6 µs for a start and a cancellation.
 
 ## Not available

@@ -4,7 +4,7 @@ A review counted five places that measure how late the event loop is, and propos
 
 | Reader | Its timer | What it needs |
 |---|---|---|
-| `OverloadMonitor` | 25 ms, armed by every 16th request, or [without lag](cold-calls.md) by every 64th of frequent remote reads | Averages whose weights are per sample, and no wake-up without requests |
+| `OverloadMonitor` | 25 ms, armed by every 16th request | Averages whose weights are per sample, and no wake-up without requests |
 | `measure_lag`, for health reports and `doctor` | 10 ms, for 0.5 s, on request | A mean that a leader can compare with its voters' |
 | `LeadershipTransfer` | 0.5 s, only on a leader | One timer's lateness, split into waiting for a core and being paused |
 | `Driver.detect_stall` | None: it reads the deadline of the Raft timer | To notice a pause before the first request after it is handled |

@@ -20,11 +20,6 @@ LEVEL_COUNT = 256
 
 # Requests trigger the samples, so an idle peer never wakes for them.
 REQUESTS_PER_SAMPLE = 16
-# A sample is a wake-up, which with cold caches is costly. So while the lag is under
-# MIN_REPORTED_LAG, this many of other peers' reads after each sample do not count. They all count
-# if samples are further apart than this duration, or the lag level would be outdated.
-UNCOUNTED_READS = 48
-MAX_SPARSE_SAMPLE_GAP = 1.0
 SAMPLE_INTERVAL = 0.025
 # While the lag lasts, a sample follows about this many requests, within these intervals. A fixed
 # rate would double the wake-ups of many small peers just when their host has no CPU for them.
@@ -75,7 +70,6 @@ class OverloadMonitor:
         self._prune_time = self._congestion_expiry = -math.inf
         self._runtime = runtime
         self._request_count = 0  # Since the timer was last armed.
-        self._uncounted_reads = 0  # Left of UNCOUNTED_READS; 0 while the timer is armed.
         self._due_time: float | None = None  # Of the sampling timer, if it is armed.
         self._interval = SAMPLE_INTERVAL  # Of that timer.
         self._sample_time = -math.inf
@@ -133,8 +127,8 @@ class OverloadMonitor:
 
     def admit_remote_read(self) -> None:
         """Refuse the backlog that was sent before the reports arrived, so that leases survive."""
-        if self._uncounted_reads:
-            self._uncounted_reads -= 1
+        if self._due_time is None and self._request_count < REQUESTS_PER_SAMPLE:
+            self._request_count += 1
             return
         self.count_request()
         if self._persistent_lag > TARGET_LAG and self._due_time is not None:
@@ -181,20 +175,16 @@ class OverloadMonitor:
         return names
 
     def _arm_timer(self, interval: float = SAMPLE_INTERVAL) -> None:
-        self._request_count, self._uncounted_reads, self._interval = 0, 0, interval
+        self._request_count, self._interval = 0, interval
         self._due_time = due_time = self._runtime.get_time() + interval
         asyncio.get_running_loop().call_later(interval, self._handle_timer, due_time)
 
     def _handle_timer(self, due_time: float) -> None:
-        self._due_time, previous_time = None, self._sample_time
+        self._due_time = None
         self._take_sample(due_time)
         if self._late_duration or self._persistent_lag > TARGET_LAG / 2:
             interval = self._interval * REQUESTS_PER_REPEATED_SAMPLE / max(self._request_count, 1)
             self._arm_timer(min(max(interval, SAMPLE_INTERVAL), MAX_SAMPLE_INTERVAL))
-        elif (
-            self.recent_lag < MIN_REPORTED_LAG and due_time < previous_time + MAX_SPARSE_SAMPLE_GAP
-        ):
-            self._uncounted_reads = UNCOUNTED_READS
 
     def _take_sample(self, due_time: float) -> None:
         now = self._runtime.get_time()

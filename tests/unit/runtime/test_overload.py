@@ -131,23 +131,6 @@ async def test_reads_queued_during_a_pause_are_served():
     assert await runtime.add_sample(0.0) == 0
 
 
-@pytest.mark.parametrize(
-    ("lag", "gap", "reads_per_sample"), [(0, 0.1, 64), (0.005, 0.1, 16), (0, 2, 16)]
-)
-@run_in_virtual_time
-async def test_frequent_reads_cause_fewer_samples_without_lag(lag, gap, reads_per_sample):
-    runtime = LaggingRuntime()
-    for _ in range(5):
-        await asyncio.sleep(gap)
-        await runtime.add_sample(lag)
-    with mock.patch.object(asyncio.get_running_loop(), "call_later") as call_later:
-        for _ in range(reads_per_sample - 1):
-            runtime.monitor.admit_remote_read()
-        call_later.assert_not_called()
-        runtime.monitor.admit_remote_read()
-        call_later.assert_called_once()
-
-
 @run_in_virtual_time
 async def test_idle_peer_runs_no_timer():
     runtime, scheduler = LaggingRuntime(), asyncio.get_running_loop().scheduler
