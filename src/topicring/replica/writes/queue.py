@@ -184,7 +184,9 @@ class WriteQueue:
 
     def _is_late(self, ticket: Ticket, wait: float, now: float) -> bool:
         latency = self._lanes[ticket.is_bulk].meter.estimate_latency(ticket.cost, now)
-        return now + wait + LATENCY_MARGIN * latency > ticket.deadline
+        # Once a member that catches up shares the link, a window can take twice as long.
+        shared_latency = latency + min(latency, QUEUE_DURATION)
+        return now + wait + max(LATENCY_MARGIN * latency, shared_latency) > ticket.deadline
 
     def _release_tickets(self, now: float) -> None:
         for lane in self._lanes:
