@@ -15,7 +15,7 @@ from tests.support.simulation.congestion import (
 
 
 @pytest.mark.parametrize(
-    ("row_count", "member_count", "duration"), [(1, 20, 5), (20, 11, 10), (250, 11, 30)]
+    ("row_count", "member_count", "duration"), [(1, 20, 20), (20, 11, 10), (250, 11, 30)]
 )
 def test_most_of_the_capacity_commits(row_count, member_count, duration):
     async def run_steps(controller):
