@@ -41,7 +41,7 @@ A range now gets a reader for each 90 searches a second beyond 900, and all 20 a
 A member's rate is smoothed over 10 s, and was reported every 4 s. It is now also reported after 128 searches, and the leader undoes the smoothing from the trend of 3 s. On real processes, a range whose rate rose from 250 to 900 had further readers within about 3 s.
 A count alone would let 5 readers saturate on wide vectors, so members also report the time of wide scans and costly filters.
 
-## Turns on duty
+## Turns on duty: built, and removed
 
 On a shared host, a process that sleeps for 7 ms has lost its caches. Sending all calls of a range to one member had cut the replicas' CPU to 0.69 and a whole query's to 0.83, in an experiment with 60 peers and 7 calls a query.
 But a coordinator has links to only 2 of the 5 substitutes, so coordinators cannot agree on one.
@@ -57,9 +57,11 @@ We first built two substitutes that every peer links to, and that alternate ever
 
 That is far less than we expected. These cores had 15 processes each and were 40% busy, so caches last longer than with 1,000 peers. Each of the two also has 1,100 links, and its failure moves 900.
 
-The chosen design lets the 4 voters other than the leader take turns, and links the substitutes of one host to each other. An entry peer can then pass a query to its own group's member on duty, which calls only
+The second design (`patches/turns-on-duty.patch`) lets the 4 voters other than the leader take turns, and links the substitutes of one host to each other. An entry peer can then pass a query to its own group's member on duty, which calls only
 members on duty. That concentrates the coordination too, and each voter's mean load is half that of the two substitutes. Substitutes mostly have low slots, and so are seldom paired with a further reader.
 A hash therefore gives those readers the same share of the substitutes' calls that they have of the others'.
+
+Neither gained anything [on 1,000 peers](harvest-load.md#variants-on-one-ring), so both were removed.
 
 ## Results
 

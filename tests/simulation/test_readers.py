@@ -1,16 +1,13 @@
 """The readers and standby members of 3 groups of 12, under traffic."""
 
 import asyncio
-import collections
 import contextlib
-import dataclasses
 from unittest import mock
 
 from tests.simulation.load.ring import Layout, restore_balanced_ring
 from tests.simulation.load.traffic import Traffic
 from tests.support.simulation.run import run_scenario
 from topicring.model.ring import VOTER_COUNT
-from topicring.routing.substitutes import DUTY_PERIOD
 from topicring.transport.pool import IDLE_TIMEOUT, SWEEP_INTERVAL
 
 
@@ -126,30 +123,3 @@ def test_nobody_is_standby_while_another_group_has_the_previous_release():
         assert not any(r.load.standby_ids or r.load.substitute_ids for r in list_records(exchange))
 
     run_scenario(LAYOUT.build_scenario(0), None, run_script)
-
-
-def test_members_on_duty_of_one_host_call_each_other_and_take_equal_turns():
-    layout = dataclasses.replace(LAYOUT, hosts_per_region=1)
-
-    async def run_script(exchange):
-        await restore_balanced_ring(exchange, layout)
-        await asyncio.sleep(60)
-        records, turn_counts = list_records(exchange), collections.Counter()
-        selectors = {n.name: n.peer.coordinator._context.replicas for n in exchange.nodes.values()}
-        for _ in range(8):
-            duty_names = []
-            for record in records:
-                delegates = [selectors[m.peer.name].find_delegate() for m in record.members]
-                [name] = {delegate.peer.name for delegate in filter(None, delegates)}
-                assert delegates.count(None) == 1
-                duty_names.append(name)
-            for name in duty_names:
-                for record, expected_name in zip(records, duty_names, strict=True):
-                    if expected_name != name:
-                        partner = selectors[name].find_partner(record.interval)
-                        assert partner.peer.name == expected_name
-            turn_counts.update(duty_names)
-            await asyncio.sleep(DUTY_PERIOD)
-        assert list(turn_counts.values()) == [2] * 12
-
-    run_scenario(layout.build_scenario(0), None, run_script)

@@ -71,9 +71,7 @@ class CoordinatorContext:
         self.mean_peer_count = 0.0  # Of the last few queries.
         self.delegate_interval: Interval | None = None  # The range of the last delegate.
         self.radius_predictor = RadiusPredictor()
-        self.replicas = ReplicaSelector(
-            endpoint, self.topology, self.range_map, runtime.get_wall_time
-        )
+        self.replicas = ReplicaSelector(endpoint, self.topology, self.range_map)
         self.landmarks = LandmarkCache(
             runtime, endpoint, manifest, self.range_map, self.replicas, read_policy
         )

@@ -6,20 +6,16 @@ the lag that the peers of each host report, and the present state of its own lin
 
 import math
 import statistics
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Container, Iterable
 
 import msgspec
 
 from topicring.curve.interval import Interval
 from topicring.gossip.range_map import RangeMap, Route
 from topicring.model.ring import PARTNER_COUNT, Member, PeerInfo, RangeRecord
-from topicring.routing.substitutes import DUTY_PERIOD, list_duty_members
 from topicring.routing.topology import Paths, Topology
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.link import Link
-
-# A member on duty is preferred up to this many pending calls. It is cheaper than a cold process.
-DUTY_CALLS = 2
 
 
 class Partner(msgspec.Struct, gc=False):
@@ -37,38 +33,24 @@ class _RangePartners(msgspec.Struct, gc=False):
     route: Route
     paths: Paths
     partners: list[Partner]  # The preferred one first.
-    duty_partners: list[list[Partner]]  # If not empty, `partners` for each duty period in turn.
 
 
 class ReplicaSelector:
-    def __init__(
-        self,
-        endpoint: Endpoint,
-        topology: Topology,
-        range_map: RangeMap,
-        get_wall_time: Callable[[], float],
-    ) -> None:
+    def __init__(self, endpoint: Endpoint, topology: Topology, range_map: RangeMap) -> None:
         self._endpoint = endpoint
         self._overload = endpoint.overload
         self._topology = topology
         self._range_map = range_map
-        self._get_wall_time = get_wall_time
         self._region = endpoint.local.region
         self._cached_partners: dict[Interval, _RangePartners] = {}
-        self._delegates: list[Partner | None] = []  # For each duty period in turn.
-        self._delegate_revision = -1
 
     def find_partner(self, interval: Interval) -> Partner | None:
         """Return the less busy of the two preferred members for the start of `interval`."""
         cached = self._cached_partners.get(interval)
-        if cached is None or cached.structure_revision != self._range_map.structure_revision:
-            cached = self._list_partners(interval, cached)
-            if cached is None:
-                return None
-        if turns := cached.duty_partners:
-            partners = turns[int(self._get_wall_time() / DUTY_PERIOD) % len(turns)]
-        else:
+        if cached is not None and cached.structure_revision == self._range_map.structure_revision:
             partners = cached.partners
+        else:
+            partners = self._list_partners(interval, cached)
         best_partner, least_load = None, math.inf
         for partner in partners:
             link = partner.link
@@ -78,107 +60,44 @@ class ReplicaSelector:
                 load: float = link.pending_count + partner.added_load
                 if self._overload.lag_expiries:
                     load += self._overload.estimate_lag_level(partner.peer.host)
-                if load <= 0 and not (link.pending_count and link.is_overdue()):
+                if not load:
                     return partner
                 if load < least_load and not link.is_overdue():
                     best_partner, least_load = partner, load
         return best_partner
 
-    def find_delegate(self) -> Partner | None:
-        """Return the own group's member on duty, if it is another peer of this host and replies."""
-        if self._delegate_revision != self._range_map.structure_revision:
-            self._list_delegates()
-        if not (turns := self._delegates):
-            return None
-        delegate = turns[int(self._get_wall_time() / DUTY_PERIOD) % len(turns)]
-        if delegate is None:
-            return None
-        link = delegate.link
-        if link.is_withdrawn:
-            self._delegate_revision = -1
-        elif link.health.suspected_until is None and not (link.pending_count and link.is_overdue()):
-            return delegate
-        return None
-
-    def _list_delegates(self) -> None:
+    def _list_partners(self, interval: Interval, cached: _RangePartners | None) -> list[Partner]:
         """Cache the result, unless a link may yet open."""
-        self._delegates, self._delegate_revision = [], self._range_map.structure_revision
-        record, local = self._topology.get_own_record(), self._endpoint.local
-        if record is None:
-            return
-        for member in list_duty_members(record, self._region):
-            delegate = None
-            is_candidate = member.peer.host == local.host and member.peer.name != local.name
-            if is_candidate and (delegate := self._build_partner(record, member)) is None:
-                self._delegate_revision = -1
-            self._delegates.append(delegate)
-
-    def _list_partners(
-        self, interval: Interval, cached: _RangePartners | None
-    ) -> _RangePartners | None:
-        """Cache the result, unless a link may yet open."""
-        range_map = self._range_map
+        range_map, endpoint = self._range_map, self._endpoint
         route = range_map.find_route(interval.start)
         paths = self._topology.get_paths(route.record) if route else None
         if cached is not None and cached.route is route and cached.paths is paths:
             cached.structure_revision = range_map.structure_revision
-            return cached
+            return cached.partners
         self._cached_partners.pop(interval, None)
         if route is None or paths is None:
-            return None
-        record, revision = route.record, range_map.structure_revision
-        readers = [member for member in paths.linked if self._is_local_reader(record, member)]
-        members = readers[:PARTNER_COUNT]
-        if paths.has_duty_links and (reader := self._choose_further_reader(record)):
-            members = [reader, *(member for member in readers if member != reader)][:PARTNER_COUNT]
-        partners = [self._build_partner(record, member) for member in members]
-        result = _RangePartners(revision, route, paths, list(filter(None, partners)), [])
-        local, duty_members = self._endpoint.local, list_duty_members(record, self._region)
-        is_duty_range = members and members[0].id in record.load.substitute_ids
-        if is_duty_range and members[0].peer.name != local.name:
-            for member in duty_members:
-                turn = result.partners
-                if member.peer.host == local.host and member in readers:
-                    partners.append(partner := self._build_partner(record, member, -DUTY_CALLS))
-                    if partner is not None:
-                        turn = [partner, *(other for other in turn if other.peer != partner.peer)]
-                result.duty_partners.append(turn[:PARTNER_COUNT])
-        if partners and all(partners):
-            if len(self._cached_partners) > 2 * len(range_map.routes):  # Most are of old layouts.
-                self._cached_partners.clear()
-            self._cached_partners[interval] = result
-        return result
-
-    def _choose_further_reader(self, record: RangeRecord) -> Member | None:
-        """Give the readers that are no substitutes the share that their paired peers would.
-
-        Substitutes coordinate most queries of their host, and few of them are paired with those.
-        """
-        members = self._topology.rank_members(record)
+            return []
+        record, partners, has_all_links = route.record, [], True
         readers = [
             member
-            for member in members
-            if member.id not in record.load.substitute_ids and self._is_local_reader(record, member)
-        ]
-        if not any(member in readers for member in members[:PARTNER_COUNT]):
-            return None
-        return next((m for m in readers if self._endpoint.get_link(m.peer.name)), None)
-
-    def _is_local_reader(self, record: RangeRecord, member: Member) -> bool:
-        return (
-            member.peer.region == self._region
+            for member in paths.linked
+            if member.peer.region == self._region
             and member.id not in record.load.standby_ids
             and record.load.is_healthy(member.id)
-        )
-
-    def _build_partner(
-        self, record: RangeRecord, member: Member, added_load: int = 0
-    ) -> Partner | None:
-        peer = member.peer
-        if (link := self._endpoint.get_link(peer.name)) is None:
-            return None
-        is_leader = member.id == record.leader_id and peer.name != self._endpoint.local.name
-        return Partner(link, peer, (peer.name,), record, added_load + is_leader)
+        ]
+        for member in readers[:PARTNER_COUNT]:
+            peer = member.peer
+            if (link := endpoint.get_link(peer.name)) is None:
+                has_all_links = False
+                continue
+            is_leader = member.id == record.leader_id and peer.name != endpoint.local.name
+            partners.append(Partner(link, peer, (peer.name,), record, is_leader))
+        if has_all_links and partners:
+            if len(self._cached_partners) > 2 * len(range_map.routes):  # Most are of old layouts.
+                self._cached_partners.clear()
+            revision = range_map.structure_revision
+            self._cached_partners[interval] = _RangePartners(revision, route, paths, partners)
+        return partners
 
     def choose_peer(self, record: RangeRecord, excluded_names: Container[str]) -> PeerInfo | None:
         """Return the best member of `record`; None only if all are excluded."""

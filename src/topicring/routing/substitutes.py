@@ -18,23 +18,6 @@ from topicring.model.ring import (
     get_expected_members,
 )
 
-# The substitutes take turns on duty for this many seconds of wall time. Peers of the same host call
-# the one on duty, because a process that is called every millisecond keeps its CPU caches.
-DUTY_PERIOD = 0.5
-
-
-def list_duty_members(record: RangeRecord, region: str) -> list[Member]:
-    """Return the substitutes of `region` in the order of their turns, which all peers agree on."""
-    load = record.load
-    return [
-        member
-        for member in record.members
-        if member.id in load.substitute_ids
-        and member.id not in (record.leader_id, *load.standby_ids)
-        and member.peer.region == region
-        and load.is_healthy(member.id)
-    ]
-
 
 class Substitutes:
     """Those of one group, for peers in any region."""

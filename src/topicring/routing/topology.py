@@ -41,9 +41,6 @@ class Paths(msgspec.Struct, gc=False):
     partner_names: tuple[str, ...] = ()  # Includes absent partners. Empty for the own group.
     paired_names: tuple[str, ...] = ()  # Those of `partner_names` that the slots determine.
     is_regional: bool = False  # Both groups have the same regions, so no pair crosses one.
-    has_duty_links: bool = (
-        False  # This substitute is linked to the group's substitutes on its host.
-    )
     # Of a gateway without a link into the group: a linked peer that has one, by member name.
     relays: dict[str, PeerInfo] | None = None
 
@@ -63,7 +60,6 @@ class Topology:
         self._group_ids: dict[str, GroupId] = {}  # By member name. Rebuilt only after a miss.
         self._indexed_revision = -1
         self._is_gateway = False  # As of `_revision`.
-        self._is_substitute = False  # Likewise.
         self._gateway_partners: dict[str, PeerInfo] = {}  # By name.
 
     def get_paths(self, record: RangeRecord) -> Paths:
@@ -75,9 +71,6 @@ class Topology:
             paths = self._paths[record.group_id] = self._compute_paths(record, paths)
         paths.record = record
         return paths
-
-    def get_own_record(self) -> RangeRecord | None:
-        return self._range_map.get_record(self._gossip.local_group_id)
 
     def rank_members(self, record: RangeRecord) -> list[Member]:
         """Return this peer first, then its region's members, in an order of its own."""
@@ -228,11 +221,8 @@ class Topology:
         record = range_map.get_record(self._gossip.local_group_id)
         layout = GroupLayout(record) if record else self._layout
         old_layout, self._layout = self._layout, layout
-        is_substitute = record is not None and any(
-            member.peer.name == self._local.name for member in _list_substitutes(record)
-        )
-        if (self._is_gateway, self._is_substitute) != (self._gossip.is_gateway, is_substitute):
-            self._is_gateway, self._is_substitute = self._gossip.is_gateway, is_substitute
+        if self._is_gateway != self._gossip.is_gateway:
+            self._is_gateway = self._gossip.is_gateway
             self._paths.clear()
         if capacity != self._capacity or not _is_same_locally(
             layout, old_layout, self._local.region
@@ -264,22 +254,15 @@ class Topology:
         else:
             paired = tuple(peer.name for peer in self._pair_with(record).get(local.name, ()))
         names = _add_substitutes(record, local, paired)
-        substitutes = _list_substitutes(record) if self._is_substitute else ()
-        duty_names = [member.peer.name for member in substitutes if member.peer.host == local.host]
-        chosen_names, names = names, tuple(dict.fromkeys((*names, *duty_names)))
         # A paired reader comes first, because one that is no substitute has no other callers.
         linked = sorted(
             (member for member in members if member.peer.name in names),
-            key=lambda member: (
-                member.id in load.standby_ids,
-                member.peer.name not in paired,
-                member.peer.name not in chosen_names,
-            ),
+            key=lambda member: (member.id in load.standby_ids, member.peer.name not in paired),
         )
         relayed = tuple(member for member in members if member.peer.name not in names)
         regions = {member.peer.region for member in get_expected_members(record)}
         is_regional = self._layout is not None and self._layout.regions.keys() == regions
-        return Paths(record, tuple(linked), relayed, names, paired, is_regional, bool(duty_names))
+        return Paths(record, tuple(linked), relayed, names, paired, is_regional)
 
     def _compute_gateway_paths(self, record: RangeRecord, members: list[Member]) -> Paths:
         partners = self._gateway_partners
@@ -312,10 +295,6 @@ class Topology:
             return ()
         pairs = pair_groups(GroupLayout(own), GroupLayout(record), self._capacity, peer.region)
         return _add_substitutes(record, peer, tuple(p.name for p in pairs.get(peer.name, ())))
-
-
-def _list_substitutes(record: RangeRecord) -> list[Member]:
-    return [member for member in record.members if member.id in record.load.substitute_ids]
 
 
 def _add_substitutes(

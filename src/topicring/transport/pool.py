@@ -32,7 +32,6 @@ IDLE_TIMEOUT = 60.0
 # Above this many links, or this many more than are pinned, it closes as soon as another opens.
 MAX_LINK_COUNT = 490
 MIN_UNPINNED_LINK_COUNT = 16
-UNPINNED_LINK_SHARE = 1 / 8  # Of the pinned count, if that is more. Gateways need such links.
 MIN_IDLE_TIMEOUT = 1.0
 # After this long without a bulk link, bulk requests take the link for calls.
 BULK_LINK_TIMEOUT = 1.0
@@ -295,9 +294,8 @@ class LinkPool:
         if not (negotiation.is_dialer or link.is_bulk or hello.peer.host == self.local.host):
             link.measure_round_trip()
         self.link_count += 1
-        pinned_count = len(self.pinned_names)
-        unpinned_count = max(MIN_UNPINNED_LINK_COUNT, UNPINNED_LINK_SHARE * pinned_count)
-        if self.link_count > max(MAX_LINK_COUNT, pinned_count + unpinned_count):
+        limit = max(MAX_LINK_COUNT, len(self.pinned_names) + MIN_UNPINNED_LINK_COUNT)
+        if self.link_count > limit:
             links = [
                 link for link in self._find_idle_links(MIN_IDLE_TIMEOUT) if not link.is_finishing
             ]
