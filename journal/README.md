@@ -13,6 +13,8 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [The layout of wide vectors](wide-layout.md)
 - [Two rounds or a predicted radius](predicted-radius.md)
 - [CPU per query](query-cpu.md)
+- [A query's calls: how many are needed, and what each costs](cold-calls.md)
+- [What a member pays for one search](served-search.md)
 - [One query path](query-path.md)
 - [Delegating queries from a busy host](delegation.md)
 - [Queries whose payloads are on the disk](cold-payloads.md)
@@ -30,6 +32,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [The text encoder](text-encoder.md)
 - [The rebuilt storage, writes and queries, on larger rings](rebuild-at-scale.md)
 - [Where the time goes](where-time-goes.md)
+- [Harvest load on 1,000 peers](harvest-load.md)
 - [Time bounds compare instants](time-bounds.md)
 - [One rule for words](word-rule.md)
 
@@ -47,6 +50,8 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Admitting writes by time](write-congestion.md)
 - [Fewer appends: batching, compression and standby members](write-batching.md)
 - [Holds that end with the heartbeat](heartbeat-holds.md)
+- [Group commit in place of estimated holds](group-commit.md)
+- [What a member pays for a row](member-costs.md)
 - [One log entry for the writes of a hold](merged-entries.md)
 - [The CPU cost of a single write](write-cost.md)
 - [Write stalls beside one faulty machine](write-stalls.md)
@@ -56,6 +61,8 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [Clock stops on two hosts, one after the other](clock-stops.md)
 - [Failure detection: split votes, stalls and slow members](failure-detection.md)
 - [Group size: 5, 10 or 20](group-size.md)
+- [Standby members: writes in batches](standby-members.md)
+- [Readers follow the load](readers.md)
 - [Health is progress](health.md)
 - [Listing lost peers without steady traffic](peer-roster.md)
 - [Taking turns to stop](planned-stops.md)
@@ -63,6 +70,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [The cost of an idle peer](idle-cost.md)
 - [Member ids in place of recovering members](member-ids.md)
 - [Noticing a memory snapshot](memory-snapshots.md)
+- [Asking the hypervisor about memory snapshots](vm-generation.md)
 - [Leases or quorum reads](quorum-reads.md)
 - [Read leases: failover time, and leases under bulk load](read-leases.md)
 - [No read returns a write from 2 disks](reads-from-three-disks.md)

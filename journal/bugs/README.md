@@ -519,3 +519,13 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.236 [One slow member bounds a bulk load](bug-10.236-slow-member-bounds-load.md)
 - 10.237 [No peer can join if every member's deduplication records are damaged](bug-10.237-damaged-records-block-joins.md)
 - 10.238 [A large reply through a relay is requested several times](bug-10.238-relayed-reply-is-repeated.md)
+- 10.300 [Writes wait for the lease of a leader that has resigned](bug-10.300-resigned-leader-keeps-lease.md)
+- 10.320 [A batch leaves a blocked link a second late](bug-10.320-late-probe-of-bulk-write.md)
+- 10.321 [A returning member makes admitted writes miss their deadline](bug-10.321-catch-up-makes-writes-unknown.md)
+- 10.330 [After a bulk load, all members merge and write their tables at once](bug-10.330-simultaneous-merges.md)
+- 10.331 [After a power cut, a voter with a small disk cannot store its leader's log](bug-10.331-elector-cannot-store-long-log.md)
+- 10.360 [A removed holder of a forgotten write deleted its copy](bug-10.360-removed-holder-deletes-forgotten-write.md)
+- 10.361 [A replaced ring answered for 3 s after it had learned of that](bug-10.361-replaced-ring-reads-under-lease.md)
+- 10.362 [A peer answered from a mistaken recovery for seconds after the contact](bug-10.362-dispute-follows-fence-by-seconds.md)
+- 10.380 [The clock of the host that ran `bootstrap` later expired correct voters](bug-10.380-senders-clock-expires-voters.md)
+- 10.381 [A rebooted leader with another wall time expires correct voters](bug-10.381-rebooted-leader-restarts-group-clock.md)
