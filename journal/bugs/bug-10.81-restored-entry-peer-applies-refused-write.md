@@ -7,8 +7,9 @@
 - **Fix.** `coordinator/write_clock.py` notices a forward jump of the peer's own wall clock, or of a leader's. A request that arrived before the jump must start within 12 s of its key's time, by the leader's clock, or ends as unknown.
   Every attempt must start within 12 s. A leader whose clock is known to be ahead of its voters' uses theirs, so it causes no jump.
 - **Tried.** Ending every earlier request at a jump needs no key, but 19 tests of wrong clocks then lost their first write. To the entry peer, a slow clock and a restore look the same.
-- **Remains.** A key from a clock that is ahead by about the snapshot's age (from 12 s less to 5 s more) still passes. Another peer's monotonic clock would be a better witness, but needs periodic calls.
-  Untried: a member knows that its clock agreed with its voters' when the request arrived, so it could end that request at any jump, without reading the key. A gateway could not.
+- **Fix 2.** A key from a clock that is ahead by about the snapshot's age (from 12 s less to 5 s more) still passed. A member now counts the 12 s from the request's arrival if that is earlier, by the later of its own clock and its voters'.
+  With its own clock alone, corrected by its known error, 6 tests of wrong clocks lost a write. With its voters' alone, 3 did, just after a correction.
+- **Remains.** A gateway has no voters, so such a key still passes there. Another peer's monotonic clock would be a witness, but needs periodic calls.
   A request that was still unread in the snapshot of a peer without other writes, whose wall clock is then corrected, counts as one that a proxy has held: it undoes no later key, but may apply.
-- **Cost.** An entry peer whose clock is over 1 s behind a range's voters answers `outcome_unknown` once for that range, if the key is over 12 s old by their clocks. A leader's queue holds a write for at most 12 s, whatever its `timeout_ms`.
-- **Test.** `test_entry_peer_that_resumes_from_a_snapshot_starts_no_earlier_write`. The test after it, which is expected to fail, has a key from such a clock.
+- **Cost.** An entry peer whose clock is over 1 s behind a range's voters answers `outcome_unknown` once for that range, if the key is over 12 s old by their clocks. So does a member whose own clock and voters are all that far behind. A leader's queue holds a write for at most 12 s, whatever its `timeout_ms`.
+- **Test.** `test_entry_peer_that_resumes_from_a_snapshot_starts_no_earlier_write`. The two tests after it have a key from such a clock, and the gateway's is expected to fail.

@@ -1,6 +1,7 @@
 """A write that its client no longer waits for must not start at any hop."""
 
 import asyncio
+import math
 from unittest import mock
 
 import pytest
@@ -24,6 +25,7 @@ from topicring.protocol.replica_messages import (
     RowOutcome,
     WriteRequest,
 )
+from topicring.replica.service import ReplicaService
 from topicring.replica.state import history, record_run
 
 
@@ -257,9 +259,18 @@ def test_entry_peer_that_resumes_from_a_snapshot_starts_no_earlier_write(
     resume_entry_peer(timeout, is_wall_clock_corrected, is_by_source)
 
 
-@mark_open_bug("10.81: such a key looks recent", match="the old deletion")
-def test_restored_entry_peer_starts_no_write_whose_key_is_ahead_by_the_snapshots_age():
-    resume_entry_peer(15.0, is_wall_clock_corrected=False, is_by_source=False, key_lead=15.0)
+@pytest.mark.parametrize("is_wall_clock_corrected", [False, True])
+@pytest.mark.parametrize("is_by_source", [False, True])
+def test_restored_entry_peer_starts_no_write_whose_key_is_ahead_by_the_snapshots_age(
+    is_wall_clock_corrected, is_by_source
+):
+    resume_entry_peer(15.0, is_wall_clock_corrected, is_by_source, key_lead=15.0)
+
+
+@mark_open_bug("10.81: a peer without a group has only the key's time", match="the old deletion")
+def test_restored_gateway_starts_no_write_whose_key_is_ahead_by_the_snapshots_age():
+    with mock.patch.object(ReplicaService, "get_voter_offset", return_value=math.inf):
+        resume_entry_peer(15.0, is_wall_clock_corrected=False, is_by_source=False, key_lead=15.0)
 
 
 def resume_entry_peer(timeout, is_wall_clock_corrected, is_by_source, key_lead=0.0):

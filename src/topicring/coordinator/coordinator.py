@@ -1,6 +1,7 @@
 """The entry point for the requests that a peer serves on behalf of the whole exchange."""
 
 import functools
+import math
 from collections import Counter
 from collections.abc import Callable, Sequence
 
@@ -58,11 +59,13 @@ class Coordinator:
         read_policy: ReadPolicy = DEFAULT_READ_POLICY,
         read_clock: ReadClock = lambda: None,
         get_clock_error: Callable[[], float] = lambda: 0.0,
+        get_voter_offset: Callable[[], float] = lambda: math.inf,
     ) -> None:
         self._context = CoordinatorContext(
             runtime, endpoint, manifest, gossip, read_policy, read_clock
         )
         self._context.write_clock.get_clock_error = get_clock_error
+        self._context.write_clock.get_voter_offset = get_voter_offset
         self.check_deletions = functools.partial(check_deletions, self._context)
         quotas = QuotaEnforcer(self._context)
         self.charge_rows, self.charge_accounts = quotas.charge_rows, quotas.charge_accounts

@@ -3,7 +3,8 @@
 A peer that resumes from a memory snapshot still holds the requests of that moment, which it may
 have answered since. Its monotonic clock shows no gap. Only its wall clock, once corrected, or a
 leader's does: it seems to jump forward. That cannot be told from a wrong clock. So a request that
-arrived before a jump goes on only while the leader's clock finds its idempotency key recent.
+arrived before a jump goes on only while the leader's clock finds its idempotency key recent. A key
+from a fast clock looks too recent, so a member also uses its voters' time at the request's arrival.
 """
 
 import math
@@ -38,21 +39,36 @@ class WriteClock:
     def __init__(self, runtime: Runtime) -> None:
         # The seconds by which the wall clock is ahead of those of this peer's group.
         self.get_clock_error: Callable[[], float] = lambda: 0.0
+        # From the monotonic clock to that group's wall time; inf if it is unknown.
+        self.get_voter_offset: Callable[[], float] = lambda: math.inf
         self._runtime = runtime
         self._read_time = runtime.get_time()
         self._wall_offset = runtime.get_wall_time() - self._read_time
         self._jump_time = -math.inf
+        # At the last reading, and before its last rise. A restore raises it, or makes it unknown.
+        self._voter_offset = self._earlier_voter_offset = math.inf
+        self._voter_jump_time = -math.inf
         self._groups: dict[GroupId, _GroupClock] = {}  # Those that have disagreed, oldest first.
 
     def read_wall_time(self) -> float:
         """Return the wall time without a known lead, and record whether it has jumped."""
-        wall_time = self._runtime.get_wall_time() - max(self.get_clock_error(), 0.0)
+        own_time = self._runtime.get_wall_time()
+        wall_time = own_time - max(self.get_clock_error(), 0.0)
         now = self._runtime.get_time()
+        # A request reads the clock before it waits. So none spans a long gap between readings.
+        jump_time = min(now, self._read_time + MAX_UNNOTICED_STEP)
         if wall_time - now > self._wall_offset + MAX_UNNOTICED_STEP:
-            # A request reads the clock before it waits. So none spans a long gap between readings.
-            self._jump_time = min(now, self._read_time + MAX_UNNOTICED_STEP)
-        self._read_time, self._wall_offset = now, wall_time - now
+            self._jump_time = jump_time
+        voter_offset = max(self.get_voter_offset(), own_time - now)  # Either may be slow.
+        if voter_offset > self._voter_offset + MAX_UNNOTICED_STEP:
+            self._voter_jump_time, self._earlier_voter_offset = jump_time, self._voter_offset
+        self._read_time, self._wall_offset, self._voter_offset = now, wall_time - now, voter_offset
         return wall_time
+
+    def get_latest_time(self, arrival_time: float) -> float:
+        """Return the latest correct wall time at `arrival_time`. Call after `read_wall_time`."""
+        is_earlier = arrival_time <= self._voter_jump_time
+        return arrival_time + (self._earlier_voter_offset if is_earlier else self._voter_offset)
 
     def get_offset(self, group_id: GroupId) -> float:
         return self._groups.get(group_id, _AGREEING_CLOCK).offset

@@ -464,7 +464,10 @@ class _SpanWrite:
         leader_time = clock.read_wall_time() + clock.get_offset(group_id)
         start_limit = latest_start = math.inf
         if clock.has_jumped_since(self._write.arrival_time, group_id):
-            start_limit = latest_start = self._write.issue_time + MAX_START_TIMEOUT
+            issue_time = min(
+                self._write.issue_time, clock.get_latest_time(self._write.arrival_time)
+            )
+            start_limit = latest_start = issue_time + MAX_START_TIMEOUT
             if self._write.issue_time > leader_time + MAX_KEY_LEAD:
                 if self._has_missed_deadline:  # A key from the future proves nothing.
                     return self._end_after_clock_jump()

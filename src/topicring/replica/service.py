@@ -112,6 +112,9 @@ class ReplicaService:
     def read_clock(self) -> ClockReading | None:
         return None if self.replica is None else self.replica.log.read_clock()
 
+    def get_voter_offset(self) -> float:
+        return math.inf if self.replica is None else self.replica.log.voter_offset
+
     def get_clock_error(self) -> float:
         return 0.0 if self.replica is None else self.replica.log.clock_error or 0.0
 

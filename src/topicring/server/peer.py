@@ -91,6 +91,7 @@ class Peer:
             read_policy,
             replicas.read_clock,
             replicas.get_clock_error,
+            replicas.get_voter_offset,
         )
         endpoint.bandwidth.count_log_bytes = lambda: (
             replicas.replica.log.appended_bytes if replicas.replica else 0

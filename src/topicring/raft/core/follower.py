@@ -82,7 +82,7 @@ class Follower:
         log.commit_index = append.commit_index
         if append.acknowledged_index > local.acknowledged_index:
             local.acknowledged_index = append.acknowledged_index
-        self._record_round(append)
+        self._record_round(append, now)
         if entries:
             log.append(entries)
             self._match_index = log.last_index
@@ -140,7 +140,7 @@ class Follower:
         if not self._follow_clock(append, now):
             return False
         if append.round >= self._round:
-            self._record_round(append)
+            self._record_round(append, now)
             local.set_deferred(append.is_deferred, now)
         local.leader_id = leader_id
         return True
@@ -331,11 +331,11 @@ class Follower:
         leader = self._local.log.configuration.get_member(self._leader_id)
         return leader is not None and leader.peer.version == PROTOCOL_VERSION_7 - 1
 
-    def _record_round(self, append: Append) -> None:
+    def _record_round(self, append: Append, now: float) -> None:
         """Whoever confirms a round knows the deadlines that were fixed up to it."""
         self._round = append.round
         self._local.highest_deadline = append.highest_deadline
-        self._local.set_voter_time(append.voter_time)
+        self._local.set_voter_time(append.voter_time, now)
 
     def _find_conflict(self, append: Append) -> int | None:
         """Return the first index at which `append` shows that one side was rolled back."""

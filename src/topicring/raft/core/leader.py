@@ -559,7 +559,7 @@ class Leader:
         followers = self.heartbeats.begin_interval(self._needs_broadcast, now)
         self._schedule_periodic_heartbeats(followers, now)
         self.grants.update_highest_deadline()
-        self._local.set_voter_time(self.clocks.get_voter_time(now))
+        self._local.set_voter_time(self.clocks.get_voter_time(now), now)
         self._voter_time_offset = self._local.voter_time - now
         self._local.trim_index = self.tracker.compute_trim_index(now)
         self.must_step_down |= not self.tracker.has_reachable_majority(now)

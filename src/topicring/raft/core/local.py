@@ -89,6 +89,7 @@ class LocalState:
         # As in the newest append that this member has received or sent.
         self.highest_deadline = math.inf
         self.voter_time = 0.0
+        self.voter_offset = math.inf  # From the monotonic clock to `voter_time`, once it is known.
         self.clock_offset = 0.0  # How far the local wall clock was ahead of `voter_time`.
         self.impairment: Impairment | None = None  # The last leader's, on this member.
         self.reported_impairment: Impairment | None = None  # What this member has found itself.
@@ -182,8 +183,8 @@ class LocalState:
         self.write_observed_at = min(self.write_observed_at, now)
         return now - self.write_observed_at
 
-    def set_voter_time(self, voter_time: float) -> None:
-        self.voter_time = voter_time
+    def set_voter_time(self, voter_time: float, now: float) -> None:
+        self.voter_time, self.voter_offset = voter_time, voter_time - now
         self.clock_offset = self.get_wall_time() - voter_time
 
     def get_delay_allowance(self, now: float) -> float:

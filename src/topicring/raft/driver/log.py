@@ -449,6 +449,11 @@ class ReplicatedLog(Driver):
         offset = self._local.clock_offset
         return None if rules.is_clock_plausible(offset) else offset
 
+    @property
+    def voter_offset(self) -> float:
+        """From the monotonic clock to the voters' wall time; inf until a leader has stated it."""
+        return self._local.voter_offset
+
     def read_clock(self) -> ClockReading | None:
         """Return a reading for a coordinator, unless the voters' clocks contradict this one."""
         if self.clock_error is not None:
