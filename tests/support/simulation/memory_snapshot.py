@@ -70,7 +70,10 @@ async def _take_over_term(driver, frozen):
         local.log.append(list(map(frozen_log.get_entry, unsynced_indices)))
     vote = build_vote(local, VoteRequest(local.term, 0, False, 0, 0), now)
     campaign = SimpleNamespace(
-        get_electors=dict, votes={local.id: vote}, lease_horizons={0: now + vote.lease_horizon}
+        get_electors=dict,
+        votes={local.id: vote},
+        lease_horizons={0: now + vote.lease_horizon},
+        released_id=None,
     )
     driver._node._become_leader(campaign, now)
     driver._node.leader._sender.round = frozen.leader._sender.round
