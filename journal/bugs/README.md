@@ -529,3 +529,5 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.362 [A peer answered from a mistaken recovery for seconds after the contact](bug-10.362-dispute-follows-fence-by-seconds.md)
 - 10.380 [The clock of the host that ran `bootstrap` later expired correct voters](bug-10.380-senders-clock-expires-voters.md)
 - 10.381 [A rebooted leader with another wall time expires correct voters](bug-10.381-rebooted-leader-restarts-group-clock.md)
+- 10.400 [`recover` from standby members loses the last acknowledged writes (open)](bug-10.400-recovery-from-standby-loses-writes.md)
+- 10.401 [A standby member that is cut off stays ready for longer (open)](bug-10.401-isolated-standby-stays-ready.md)
