@@ -50,7 +50,7 @@ RETRY_DELAY = 0.5
 _RESERVATION_TIMEOUT = 25.0  # Longer than the reservations of an interrupted command last.
 
 
-class ClockReading(NamedTuple):
+class ClockOffsets(NamedTuple):
     """A founder's wall clock, as offsets from two monotonic clocks."""
 
     own_offset: float  # From the founder's.
@@ -61,7 +61,7 @@ class ClockReading(NamedTuple):
 
 class Offer(NamedTuple):
     member: Member
-    clock: ClockReading | None  # None from a peer of protocol version 6.
+    clock: ClockOffsets | None  # None from a peer of protocol version 6.
 
 
 async def bootstrap_ring(
@@ -239,7 +239,7 @@ async def request_offer(
         return Offer(Member(member_id, peer, is_voter), None)
     reply = await endpoint.call(peer, OFFER_TIMED_MEMBERSHIP, request, CALL_TIMEOUT)
     wall_time = reply.wall_time
-    clock = ClockReading(
+    clock = ClockOffsets(
         wall_time - reply.monotonic_time, wall_time - runtime.get_time(), wall_time - sent_at
     )
     return Offer(Member(reply.member_id, peer, is_voter), clock)

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 import pytest
 
 from tests.support.builders import build_member
-from topicring.membership.founding import ClockReading, Offer, choose_clock_offsets, create_group
+from topicring.membership.founding import ClockOffsets, Offer, choose_clock_offsets, create_group
 from topicring.model.ring import Member
 from topicring.protocol.membership_messages import FoundRequest
 from topicring.protocol.method import NotSentError
@@ -26,19 +26,19 @@ async def test_no_learner_stores_a_new_ring_before_the_voters():
 @pytest.mark.parametrize(
     ("is_voter", "clock", "expected_offsets"),
     [
-        (True, ClockReading(7.0, 0.4, 0.5), [5.3, 6.3, 7.0]),
-        (True, ClockReading(7.0, -3.0, 0.1), [5.0, 6.0, 7.0]),  # A slow reply.
-        (True, ClockReading(7.0, 0.7, 0.8), []),
-        (True, ClockReading(7.0, -0.7, -0.6), []),
+        (True, ClockOffsets(7.0, 0.4, 0.5), [5.3, 6.3, 7.0]),
+        (True, ClockOffsets(7.0, -3.0, 0.1), [5.0, 6.0, 7.0]),  # A slow reply.
+        (True, ClockOffsets(7.0, 0.7, 0.8), []),
+        (True, ClockOffsets(7.0, -0.7, -0.6), []),
         (True, None, []),
-        (False, ClockReading(7.0, 30.0, 30.1), [5.0, 6.0]),
+        (False, ClockOffsets(7.0, 30.0, 30.1), [5.0, 6.0]),
         (False, None, [5.0, 6.0]),
     ],
 )
 def test_voters_get_group_clocks_only_if_all_of_their_wall_clocks_agree(
     is_voter, clock, expected_offsets
 ):
-    clocks = ClockReading(5.0, 0.0, 0.1), ClockReading(6.0, 0.0, 0.1), clock
+    clocks = ClockOffsets(5.0, 0.0, 0.1), ClockOffsets(6.0, 0.0, 0.1), clock
     offers = [
         Offer(Member(index, build_member(index).peer, is_voter or index < 2), clock)
         for index, clock in enumerate(clocks)

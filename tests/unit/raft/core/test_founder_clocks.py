@@ -6,7 +6,7 @@ import pytest
 
 from tests.support.open_bugs import mark_open_bug
 from tests.support.raft.group import Group
-from topicring.membership.founding import ClockReading, Offer, choose_clock_offsets
+from topicring.membership.founding import ClockOffsets, Offer, choose_clock_offsets
 from topicring.model.ring import MAX_CLOCK_DRIFT, Member
 
 WALL_CLOCK_ERRORS = (-100.0, -30.0, -8.0, 0.0, 8.0, 30.0, 100.0)
@@ -18,7 +18,7 @@ def start_founder_clocks(group, rng):
     for server in group.servers.values():
         offset = server.wall_time - group.now
         bounds = offset - rng.uniform(0, 0.25), offset + rng.uniform(0, 0.25)
-        clock = ClockReading(server.wall_time - server.now, *bounds)
+        clock = ClockOffsets(server.wall_time - server.now, *bounds)
         offers.append(Offer(Member(server.id, server.peer, True), clock))
     offsets = choose_clock_offsets(offers)
     for server in group.servers.values():
