@@ -11,7 +11,7 @@ from topicring.model.ring import VOTER_COUNT, Member, PeerInfo, RangeRecord
 # the largest. A further range would cost queries more than a further learner costs writes; see
 # journal/group-size.md.
 AUTO_RANGE_COUNT = 50
-# Each peer has about two links for each range. So beyond this count, groups grow instead, up to
+# Each peer has 2 to 4 links for each range. So beyond this count, groups grow instead, up to
 # MAX_MEAN_GROUP_SIZE.
 MAX_RANGE_COUNT = 256
 MAX_MEAN_GROUP_SIZE = 64
