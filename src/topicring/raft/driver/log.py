@@ -413,7 +413,10 @@ class ReplicatedLog(Driver):
         self._schedule_flush()
 
     def is_current(self) -> bool:
-        """Return whether a confirmed leader found this member caught up in the last seconds."""
+        """Return whether a confirmed leader found this member caught up in the last seconds.
+
+        That is at most a lease duration ago, plus two `standby_interval` for a deferred member.
+        """
         return self._runtime.get_time() < self._local.lease.expiry
 
     def get_time_since_current(self) -> float:
