@@ -14,6 +14,8 @@
 | The median of the voters' | 9 | 58 |
 | **Each voter's own, if all agree** | 0 | 30 |
 
+The committed fuzzer starts all 5 in every seed. On the final code, 383 of 600 work without founders' clocks, and the three rows add 215, 8 and 0 outages.
+
 - **Wrong guess.** The median seemed no worse than a random first leader, and it did end 27 outages. But the first slot campaigns at once, at the founding and after a reboot, so its error usually cancels itself.
 - **Cost.** The 30 remain: founders that were down from before the first leader until after the reboot now suffer 10.381 like any other voter. They look exactly like restored ones, so every fix of 10.10 has that cost.
   By reading, so does a step of all wall clocks between the offers and the first leader.
