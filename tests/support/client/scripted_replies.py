@@ -8,8 +8,8 @@ from topicring.client.effects import HttpRequest, HttpResponse, TransportFailure
 from topicring.client.retry import Session
 
 
-def create_forwarded_error(error_type, message):
-    body = json.dumps({"error": {"code": error_type.code, "message": message}}).encode()
+def create_forwarded_error(error_type, message, **fields):
+    body = json.dumps({"error": {"code": error_type.code, "message": message, **fields}}).encode()
     return HttpResponse(error_type.http_status, body, is_direct=False)
 
 

@@ -109,7 +109,7 @@ def test_peer_that_lacks_the_tls_proxy_option_proves_nothing(proxied_server, mon
 @pytest.mark.parametrize("is_prevented", [False, True])
 def test_stalled_copy_is_confirmed_by_a_cancellation(is_prevented):
     message = "body is incomplete after 5 bytes: it stalled"
-    refusal = create_forwarded_error(errors.InvalidRequestError, message)
+    refusal = create_forwarded_error(errors.InvalidRequestError, message, reason="incomplete_body")
     with pytest.raises(errors.InvalidRequestError if is_prevented else errors.OutcomeUnknownError):
         ScriptedShell(refusal, create_id_response(prevented=is_prevented)).register_row()
 
@@ -117,7 +117,8 @@ def test_stalled_copy_is_confirmed_by_a_cancellation(is_prevented):
 @pytest.mark.parametrize("suffix", ["", "; an earlier attempt was recorded, and may have deleted"])
 def test_absent_kept_descriptor_is_a_refusal_only_for_the_first_copy(suffix):
     message = f"nothing was deleted: except must be the id of a descriptor{suffix}"
-    refusal = create_forwarded_error(errors.NotFoundError, message)
+    reason = "absent_after_earlier_attempt" if suffix else "absent_descriptor"
+    refusal = create_forwarded_error(errors.NotFoundError, message, reason=reason)
     with pytest.raises(errors.OutcomeUnknownError if suffix else errors.NotFoundError):
         delete_source(ScriptedShell(refusal, create_id_response()))
 
