@@ -23,6 +23,7 @@ def build_members(member_count, voter_count=5):
 
 def build_replica(group_id, applied_index, interval, member_id=0):
     log = SimpleNamespace(
+        is_standby=False,
         identity=Identity(1, group_id, member_id),
         applied_index=applied_index,
         last_index=applied_index,
