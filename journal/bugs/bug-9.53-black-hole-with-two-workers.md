@@ -1,4 +1,4 @@
-# 9.53: a write stalls for over 10 s beside two workers behind an MTU black hole (open)
+# 9.53: a write stalls for over 10 s beside two workers behind an MTU black hole
 
 - **Found by** seed 1000068 on 93a9de11. No write is lost, and the group recovers by itself.
 - **Trigger.** A host begins to drop large packets while one of its workers leads a group, and another is a learner of that group.
@@ -9,7 +9,8 @@
   3. Meanwhile it renews the lease of the other worker, whose small packets pass. The entry then blocks that worker's link, so its lease must expire too: 3.5 s.
 - **Wrong guess.** The holds that end with a heartbeat (327e2e5f), or the immediate retry after an election (f0fa9642). In the seed's trace, the write waits in no hold, and no attempt ends with `DeadlinePassed`.
   The new second is that of f5c686af, which [saves the probes during a hold](../write-batching.md).
-- **Test.** `tests/simulation/test_black_hole_workers.py` is expected to fail.
+- **Fix.** That of [10.320](bug-10.320-late-probe-of-bulk-write.md) removed the new second. The stall is now 9.4 to 9.5 s under 8 seeds, against the limit of 10 s, and the three waits remain. It was not run on real processes.
+- **Test.** `tests/simulation/test_black_hole_workers.py`.
 
 That script's stall under 16 seeds, as minimum / median / maximum in virtual seconds:
 

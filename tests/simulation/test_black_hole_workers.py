@@ -2,12 +2,10 @@
 
 import asyncio
 
-from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.health_steps import MAX_STALL, get_voters, register_batch
 from tests.support.simulation.script import define_script_test
 
 
-@mark_open_bug("9.53: the write waits for the diagnosis, and then for two leases in series")
 @define_script_test(5)
 async def test_write_resumes_in_time_beside_two_workers_behind_an_mtu_black_hole(controller):
     exchange = controller.exchange
@@ -23,5 +21,5 @@ async def test_write_resumes_in_time_beside_two_workers_behind_an_mtu_black_hole
         start_time = exchange.scheduler.now
         # The entry exceeds a packet, but is small enough to share the link of the heartbeats.
         assert await register_batch(controller, writer, row_count=20, timeout=2 * MAX_STALL)
-        assert exchange.scheduler.now - start_time < MAX_STALL, "open bug"
+        assert exchange.scheduler.now - start_time < MAX_STALL
     learner.start()
