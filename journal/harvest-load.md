@@ -73,3 +73,50 @@ The last column has `SCHED_BATCH` unless stated. No variant's CPU differs beyond
 - **That the scheduler wasted the last cores.** 4 were idle while 300 processes waited. Pinning each peer to 1, 2 or 4 cores used 1 to 3 more of them, on a slow host, and the ring still refused queries.
 - **That a reader loses its turn with each reply.** Half of a saturated reader's wall-clock samples were in `write`, where the woken coordinator preempts it. `SCHED_BATCH` prevents that: it saved 7 to 10% of the wake-ups, and had the lower p99 in
   3 pairs of 3. That is too little evidence for a policy that would delay a real peer behind its host's other processes. It is the first thing to try again for `cluster up`.
+
+## Result (b19bbfe8)
+
+12.5M rows, one run of 5 minutes on a mostly quiet host. The median was 12 ms, 1.7% of the queries were refused, the harvest got all its rows, and the peers took 23.8 cores. A single write had a median of 101 ms and a p99 of 1 s.
+One of the 15,034 misses was partial, so the 15 kills cost almost none. The refusals came in 9 episodes of 1 to 30 s, the longest while the hypervisor took up to 1.4 cores. Each ended by itself. Between them, the p99 of a second was mostly 15 to 150 ms.
+
+| Role, in a window without refusals | Peers | Cores | ms a second: on its loop; in threads; waiting for a core | Wake-ups a second |
+|---|--:|--:|--:|--:|
+| Leader | 49 | 2.6 | 49; 4; 140 | 110 |
+| Other voter | 200 | 12.0 | 57; 3; 179 | 177 |
+| Further reader | 38 | 1.8 | 44; 2; 138 | 141 |
+| Standby | 711 | 7.4 | 10; 0.5; 36 | 32 |
+
+| Part, alone; cores above idle, not alternated | 686dfe63 | Now | Floor |
+|---|--:|--:|--:|
+| Queries | 14.3 | 16.2, with 2.7 cores stolen; 14.7 at 0a42e406 | 7.5 |
+| Single writes | 6.1 | 4.3 | 1.3 |
+| The harvest | 3.8 | 3.5; 2.8 at 0a42e406 | 0.7 |
+| Idle | 1.8 | 1.6 | 0.2 |
+
+On `topics`, a query took 1.4 and 1.5 ms of CPU, as much as in 0.6.0.
+
+## Against 0.6.0
+
+Three alternating runs with 8M rows, on another machine, where peak load alone took 23.5 to 25.2 cores in both builds. A stage of 15 s at peak load began about half a minute after the bulk load, and one of 40 s at harvest load followed.
+
+| | 0.6.0 | 57473403 |
+|---|--:|--:|
+| Seconds for which the virtual CPUs waited for the host | 369, 5, 60 | 12, 129, 164 |
+| Peak load: misses | 10, 0.002, 0.03% | **17, 44, 8%** |
+| A single write's median; p99, ms | 383, 377, 438; 2,540, 836, 1,028 | 112, 348, 76; 1,786, 4,555, 545 |
+| Harvest load: misses | 97, 17, 63% | 59, 74, 65% |
+| Harvested rows a second | 204, 619, 175 | 1,709, 283, 1,669 |
+| A single write's p99, s | 30, 4.9, 23 | 5.5, 11, 7.4 |
+| The bulk load, thousand rows a second | 80, 98, 86 | 104, 93, 86 |
+| Idle cores | 3.3, 2.4, 1.9 | 1.6, 1.7, 1.4 |
+| Memory after the load, MiB: mean; most | 71; 123 to 156 | 77; 91 to 100 |
+
+So the new build was **worse for queries at peak load in all three pairs** ([10.403](bugs/bug-10.403-saturated-readers-refuse-queries.md)), and both collapse at harvest load. It is not shown to be the better default near saturation.
+
+## What stands in the way
+
+1. **Queries take 14 to 16 cores, and nothing reduced that.** Three quarters of their calls return no hit, and [no exact bound removes them](cold-calls.md). Each costs about 0.3 ms in a process with cold caches. With no write at all, they leave 3 of the 19 cores.
+   Untried: passing a query from range to range with its hits, which halves the messages on a fast network; and groups of 40 whose standby members keep no table in memory, which need 8.3 calls.
+2. **The saving on writes is about 2 cores on an idle machine,** and less at saturation, where 0.6.0 held them for 1 s. A leader's and a voter's profiles are flat.
+3. **Latency rises abruptly at about 27 busy cores,** and shedding then wastes searches. A stolen core or two moves the ring across that point.
+4. **A killed voter stops its range's writes for 3.5 s.** That, and the hold of 150 ms, bound a single write's tail.

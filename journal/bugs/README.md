@@ -531,3 +531,5 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.381 [A rebooted leader with another wall time expires correct voters](bug-10.381-rebooted-leader-restarts-group-clock.md)
 - 10.400 [`recover` from standby members loses the last acknowledged writes (open)](bug-10.400-recovery-from-standby-loses-writes.md)
 - 10.401 [A standby member that is cut off stays ready for longer (open)](bug-10.401-isolated-standby-stays-ready.md)
+- 10.402 [No leader while only one voter, with a shorter log, reaches the others](bug-10.402-star-partition-has-no-leader.md)
+- 10.403 [Near saturation, a ring with standby members refuses more queries](bug-10.403-saturated-readers-refuse-queries.md)
