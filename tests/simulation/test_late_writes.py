@@ -12,6 +12,7 @@ from topicring.coordinator.source_deletion import SourceSelector
 from topicring.coordinator.writes import SupersededError
 from topicring.model.batch import build_batch
 from topicring.model.errors import (
+    ClockSkewError,
     InvalidRequestError,
     OutcomeUnknownError,
     RequestExpiredError,
@@ -303,6 +304,29 @@ def resume_entry_peer(timeout, is_wall_clock_corrected, is_by_source, key_lead=0
         assert await controller.client.get_descriptor(writer.key, writer.leader)
         await controller.update_key(writer.key, node)
         node.host.synchronize_wall_clock()
+
+    run_script(script, (5, 5))
+
+
+@pytest.mark.parametrize("entry_clock_error", [-86_400, 86_400])
+@pytest.mark.parametrize("key_lead", [61, 86_400])
+def test_key_beyond_the_clock_limit_is_refused_just_after_a_clock_correction(
+    entry_clock_error, key_lead
+):
+    async def script(controller):
+        writer = Writer(controller)
+        node = writer.node
+        node.host.wall_clock_error = entry_clock_error
+        await asyncio.sleep(5.0)
+        await writer.delete_key()
+        node.host.synchronize_wall_clock()
+        # A fast clock seems to jump forward too: when the peer stops subtracting its known error.
+        while entry_clock_error > 0 and node.peer.get_status().clock_error is not None:
+            node.peer.coordinator._context.write_clock.read_wall_time()
+            await asyncio.sleep(0.01)
+        writer.renew_request_id(key_lead)
+        assert isinstance(await writer.delete_key(), ClockSkewError)
+        assert not writer.is_applied()
 
     run_script(script, (5, 5))
 

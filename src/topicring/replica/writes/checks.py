@@ -56,14 +56,18 @@ class CheckedWrite(NamedTuple):
         return merged.tobytes()
 
 
-def check_write(replica: Replica, request: WriteRequest, write: Write) -> CheckedWrite:
-    """Return the command for the rows that meet the request's condition, or raise a refusal."""
+def check_issue_time(replica: Replica, write: Write) -> None:
     now_ms = 1000 * replica.log.get_voter_time()
     if (lead_ms := get_issue_time_ms(write.request_key) - now_ms) > MAX_CLOCK_LEAD_MS:
         raise ClockSkewError(
             f"Idempotency-Key {_format_request_id(write)} is {lead_ms / 1000:.0f} s ahead of the "
             f"median clock of the range's voters; the limit is {MAX_CLOCK_LEAD_MS / 1000:.0f} s"
         )
+
+
+def check_write(replica: Replica, request: WriteRequest, write: Write) -> CheckedWrite:
+    """Return the command for the rows that meet the request's condition, or raise a refusal."""
+    check_issue_time(replica, write)
     if replica.state.overflows_record(write):
         raise TooLargeError(
             f"one Idempotency-Key can write at most {MAX_RECORD_ROWS:,} descriptors of a range; "
@@ -71,6 +75,7 @@ def check_write(replica: Replica, request: WriteRequest, write: Write) -> Checke
         )
     _check_capacity(replica, write)
     _check_record_share(replica, write)
+    now_ms = 1000 * replica.log.get_voter_time()
     is_superseded = find_superseded_rows(
         replica.machine, replica.identity.group_id, write, request.condition, now_ms
     )

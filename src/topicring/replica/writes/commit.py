@@ -28,7 +28,12 @@ from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import AppendedWrite, Replica, wait_for_commit
 from topicring.replica.state.range_state import WriteRejection
 from topicring.replica.writes.batching import FULL_BATCH_BYTES
-from topicring.replica.writes.checks import build_expiry_error, can_merge_write, check_write
+from topicring.replica.writes.checks import (
+    build_expiry_error,
+    can_merge_write,
+    check_issue_time,
+    check_write,
+)
 from topicring.replica.writes.pacing import compute_shortage, compute_write_cost
 from topicring.replica.writes.queue import Ticket
 from topicring.replica.writes.relay import RELAYED_TIMEOUT_FRACTION
@@ -61,7 +66,8 @@ async def commit_write(
     wall_time = _get_wall_time(context, replica)
     clock_offset = wall_time - runtime.get_time()
     if _is_deadline_too_far(request, wall_time):
-        return DeadlinePassed(wall_time)  # A coordinator that still waits corrects its offset.
+        # A coordinator that still waits corrects its offset.
+        return _refuse_deadline(replica, write, wall_time)
     cost, is_bulk = compute_write_cost(write), request.batching_period > 0
     batcher = replica.bulk_batcher if is_bulk else replica.small_batcher
     period, is_deferrable = _get_hold_limits(context, replica, request, write)
@@ -121,7 +127,8 @@ async def _append_in_turn(
                 return None
         wall_time, timeout = _get_wall_time(context, replica), ticket.deadline - get_time()
         if ticket.release_time is None or timeout <= 0 or wall_time > request.start_deadline:
-            return DeadlinePassed(wall_time)  # The client may have sent a later write by now.
+            # The client may have sent a later write by now.
+            return _refuse_deadline(replica, write, wall_time)
         context.authorizer.check_request(
             request, write, replica.state, replica.log.get_voter_time()
         )
@@ -177,6 +184,12 @@ def _get_wall_time(context: ReplicaContext, replica: Replica) -> float:
     """A slow clock would extend the deadline, and a fast one would pass for a lapse of time."""
     own_time = context.runtime.get_wall_time() - max(replica.log.clock_error or 0.0, 0.0)
     return max(own_time, replica.log.get_voter_time())
+
+
+def _refuse_deadline(replica: Replica, write: Write, wall_time: float) -> DeadlinePassed:
+    """Prefer `clock_skew`: after a clock jump, `DeadlinePassed` can end as `outcome_unknown`."""
+    check_issue_time(replica, write)
+    return DeadlinePassed(wall_time)
 
 
 def _is_deadline_too_far(request: WriteRequest, wall_time: float) -> bool:
