@@ -96,6 +96,10 @@ class FakeLink:
         return self.endpoint.pending_counts[self.name]
 
     @property
+    def reported_level(self):
+        return self.endpoint.reported_levels[self.name]
+
+    @property
     def health(self):
         health = PeerHealth()
         health.round_trip = self.endpoint.round_trips.get(self.name)
@@ -121,6 +125,7 @@ class FakeEndpoint:
         self.delays = collections.defaultdict(lambda: 0.001)
         self.round_trips = {}
         self.pending_counts = collections.Counter()
+        self.reported_levels = collections.Counter()
         self.suspected_names = set()
         self.cold_names = set()
         self._handle_call = handle_call

@@ -52,8 +52,8 @@ SINGLE_WRITE_SHED_WEIGHT = 6
 # A client may hold this multiple of what is left of a limit, so one takes 80% and two 44% each.
 CLIENT_SHARE_FACTOR = 4
 
-# The shed level applies only for SHEDDING_WINDOW after a read arrived during a slow one. That
-# spares clients that limit their own concurrency, and a sequential one however slow the machine is.
+# The shed level applies once a read has arrived during a slow one, until it has refused nothing for
+# SHEDDING_WINDOW. That spares clients that limit their own concurrency, and a sequential one.
 SLOW_READ_DURATION = 0.3
 SHEDDING_WINDOW = 10.0
 # Nor does it apply to small reads while they take less than this. Lag alone, which refusals cause
@@ -108,7 +108,7 @@ class Admission:
         self._small_read_start_times: dict[Ticket, float] = {}
         self._large_read_start_times: dict[Ticket, float] = {}
         self._shedding_until = -math.inf
-        self._was_read_fast = False  # The last small read that ended under a shed level.
+        self._was_read_fast = False  # The last small read that ended.
         self._small_read_time = self._resume_time = -math.inf
         self._decay_time = -math.inf
         self._fair_share = math.inf  # Of offered cost, for one flow.
@@ -136,7 +136,7 @@ class Admission:
         # A large read can be slow by itself, so its age is no reason to refuse a small one.
         if request_class is _LARGE_READ and self._large_read_start_times:
             self._check_backlog(self._large_read_start_times, flow, now)
-        if self.monitor.shed_level and self._may_shed_request(request_class, now):
+        if self._may_shed_request(request_class, now):
             self._check_shed_level(flow, now)
         memory = Reservation(self._runtime.memory_budget, (client, request_class))
         ticket = queue.add_request(flow, cost, now, memory)
@@ -171,7 +171,7 @@ class Admission:
     def release_request(self, ticket: Ticket) -> None:
         if (start_time := self._small_read_start_times.pop(ticket, None)) is None:
             self._large_read_start_times.pop(ticket, None)
-        elif self.monitor.shed_level:
+        else:
             self._was_read_fast = self._runtime.get_time() < start_time + FAST_READ_DURATION
         ticket.queue.release_ticket(ticket)
 
@@ -214,25 +214,30 @@ class Admission:
                 self._shed_request(flow, reason, now)
 
     def _may_shed_request(self, request_class: RequestClass, now: float) -> bool:
+        if now >= self._shedding_until:
+            return False
         if request_class is _SMALL_READ and self._was_read_fast:
             oldest_time = next(iter(self._small_read_start_times.values()), now)
             if now < oldest_time + FAST_READ_DURATION and not self._queues[_SMALL_READ].queued_cost:
                 return False
-        return now < self._shedding_until
+        return True
 
     def _check_shed_level(self, flow: Flow, now: float) -> None:
-        level, compute_time = self._fair_share_key
-        if level != self.monitor.shed_level or now > compute_time + FAIR_SHARE_LIFETIME:
-            self._fair_share_key = self.monitor.shed_level, now
+        if not (level := self.monitor.compute_entry_level()):
+            return
+        computed_level, compute_time = self._fair_share_key
+        if level != computed_level or now > compute_time + FAIR_SHARE_LIFETIME:
+            self._fair_share_key = level, now
             self._fair_share = compute_fair_share(
                 [flow.offered_cost for queue in self._queues for flow in queue.flows.values()],
-                1 - self.monitor.shed_level / LEVEL_COUNT,
+                1 - level / LEVEL_COUNT,
             )
         share = min(self._fair_share / flow.offered_cost, 1.0)
         credit = self._runtime.rng.random() if flow.credit is None else flow.credit
         flow.credit = (credit + share) % 1
         if credit + share < 1:
-            reason = "this peer sheds load, because its event loop lags"
+            self._shedding_until = now + SHEDDING_WINDOW
+            reason = "this peer sheds load, because it or most ranges lack CPU"
             self._shed_request(flow, reason, now, share)
 
     def _shed_request(self, flow: Flow, reason: str, now: float, share: float = 0.0) -> None:

@@ -130,7 +130,8 @@ class Failover:
             return ()
         if self._priority is None:
             # The read has passed this peer's own level already.
-            self._priority = self._context.admission.draw_priority(self._monitor.shed_level)
+            entry_level = self._monitor.compute_entry_level()
+            self._priority = self._context.admission.draw_priority(entry_level)
         return set(self._monitor.find_shedding_names(self._priority, now))
 
     def _choose_probed_member(

@@ -38,6 +38,7 @@ from topicring.protocol.replica_messages import (
 )
 from topicring.routing.hedging import MIN_BUSY_HEDGE_DELAY, HedgeDelay
 from topicring.runtime.memory_budget import BUDGET_ERRORS, Reservation
+from topicring.runtime.overload import MAX_SAMPLE_LAG, TARGET_LAG, TARGET_LAG_LEVEL
 from topicring.transport.calls import PendingCall, resolve_future
 from topicring.transport.dispatch import encode_body
 from topicring.transport.link import Link
@@ -390,6 +391,8 @@ class Fanout(Generic[Request, Reply]):
         context, get_time = self._context, self._get_time
         now = get_time()
         attempt.duration = duration = now - attempt.send_time
+        if duration > TARGET_LAG or context.overload.range_lags.expiries:
+            self._record_range_lag(attempt, duration, now)
         is_search_reply = type(result) is SearchReply  # A failing `isinstance` is slow.
         if not is_search_reply and isinstance(result, (TopicringError, Redirect)):
             attempt.failure = "redirect" if isinstance(result, Redirect) else result.code
@@ -410,6 +413,18 @@ class Fanout(Generic[Request, Reply]):
             self._ensure_verifier().submit_reply(attempt.peer, result.lease, (attempt, result))
             if self._verifier is not None and self._verifier.has_withheld_replies():
                 self._reserve_withheld_reply(attempt, result)
+
+    def _record_range_lag(self, attempt: Attempt, duration: float, now: float) -> None:
+        """A member's report is coarse and a second old, so it only confirms a wait's cause."""
+        context = self._context
+        link = context.endpoint.get_link(attempt.peer.name)
+        if link is not None and link.health.suspected_until is None:
+            lag = 0.0
+            if link.reported_level >= TARGET_LAG_LEVEL:
+                # This link's own round trip may be that of a handshake on a busy host.
+                lag = min(duration - context.landmarks.round_trip, MAX_SAMPLE_LAG)
+            range_count = len(context.range_map.routes)
+            context.overload.range_lags.record_lag(attempt.record.group_id, lag, range_count, now)
 
     def _reserve_withheld_reply(self, attempt: Attempt, reply: Reply) -> None:
         if self._memory is not None:

@@ -4,7 +4,8 @@ A peer derives its level from the lag of its own event loop, and reports it in e
 rises when the process is saturated and when it waits for a core, but not with network latency or
 with the failure of another peer. A peer that lags without shedding reports a *lag level* instead,
 by which coordinators steer their calls to other hosts. A busy host has one too, because Linux may
-wake a process on time and then give it only a small share of a core. See coordinator/README.md.
+wake a process on time and then give it only a small share of a core. An entry peer also sheds by
+the lag of the ranges that it calls (`range_lag.py`). See coordinator/README.md.
 """
 
 import asyncio
@@ -14,6 +15,7 @@ import math
 from topicring.model.errors import OverloadedError
 from topicring.runtime.environment import Runtime
 from topicring.runtime.lag import HostLoadMeter
+from topicring.runtime.range_lag import RangeLagTable
 
 # Levels fit the byte that a reply's header has for them. No peer reaches this one.
 LEVEL_COUNT = 256
@@ -46,6 +48,7 @@ REPORT_DOUBLING_TIME = 1.0
 # Release 0.5 takes them for shed levels, of at most 2%.
 MIN_REPORTED_LAG = 0.003
 MAX_LAG_LEVEL = 5
+TARGET_LAG_LEVEL = 3  # Of TARGET_LAG.
 # The lag level is at least 1, and then 2, from these busy shares of the host.
 LAG_LEVEL_BUSY_SHARES = 0.75, 0.875
 HOST_LOAD_PERIOD = 2.0
@@ -58,7 +61,8 @@ CONGESTION_LIFETIME = 2.0
 
 class OverloadMonitor:
     def __init__(self, runtime: Runtime) -> None:
-        self.shed_level = 0  # For the reads that enter at this peer.
+        self.shed_level = 0  # From this peer's own lag.
+        self.range_lags = RangeLagTable(TARGET_LAG)
         self.reported_level = 0  # For the reads that other peers send to it.
         self.lag_level = 0  # As of the last sample.
         self.has_remote_peers = False  # Whether any link has led to another host.
@@ -103,7 +107,19 @@ class OverloadMonitor:
 
     def is_congested(self) -> bool:
         """Return whether an overload makes replies late, so that further calls would add to it."""
-        return self.is_network_congested() or self.is_lagging()
+        now = self._runtime.get_time()
+        return (
+            now < self._congestion_expiry
+            or self.is_lagging()
+            or self.range_lags.estimate_lag(now) > 0
+        )
+
+    def compute_entry_level(self) -> int:
+        """Return the shed level for the requests that enter at this peer."""
+        if not self.range_lags.expiries:
+            return self.shed_level
+        lag = self.range_lags.estimate_lag(self._runtime.get_time())
+        return max(self.shed_level, compute_level(compute_admitted_share(lag, 0.0)))
 
     def is_lag_severe(self) -> bool:
         """One stall is not enough, however long it lasts."""

@@ -184,7 +184,7 @@ class Metrics:
             (
                 "shed_ratio",
                 "The share of the offered cost that this peer sheds.",
-                monitor.shed_level / LEVEL_COUNT,
+                monitor.compute_entry_level() / LEVEL_COUNT,
             ),
             ("ring_complete", "1 if this peer knows an owner for every id.", ring.complete),
             ("ring_down_peers", "Peers lost in the last 30 days.", count_down_peers(self._peer)),

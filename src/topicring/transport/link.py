@@ -115,6 +115,7 @@ class Link:
         "is_withdrawn",
         "peer",
         "pending_count",
+        "reported_level",
         "ring_id",
         "unpinned_at",
         "used_at",
@@ -133,6 +134,7 @@ class Link:
         self.is_bulk = is_bulk
         self.ring_id: RingId | None = None  # The remote peer's.
         self.pending_count = 0
+        self.reported_level = 0  # In the last reply.
         self.is_finishing = False
         self.is_closed = False
         self.is_withdrawn = False  # Finishing or closed, so no call may start on it.
@@ -277,7 +279,7 @@ class Link:
                 self.used_at = get_time()
                 self._dispatcher.handle_request(self, number, argument, frame[HEADER_BYTES:])
             elif kind == REPLY or kind == ERROR:  # noqa: SIM109 (a tuple would be built each time)
-                overload = self._overload
+                overload, self.reported_level = self._overload, number
                 host = self._remote_host
                 has_lag = host is not None and (number or overload.lag_expiries)
                 if has_lag or number > MAX_LAG_LEVEL or overload.reports:

@@ -305,7 +305,7 @@ class HttpServer:
             self._read_window.discard_read(call.connection)
         duration, name = self._runtime.get_time() - call.start_time, call.operation.name
         if duration > self._slow_duration:
-            is_shedding = self._overload.shed_level > 0
+            is_shedding = self._overload.compute_entry_level() > 0
             response = self._slow_requests.log_request(call, response, duration, is_shedding)
         sent_bytes = response.count_bytes()
         if sent_bytes > BODY_CHUNK_BYTES or response.parts:
