@@ -25,6 +25,7 @@ from topicring.curve.interval import KEY_SPACE
 from topicring.fencing.fence import Fence
 from topicring.fencing.fences import FenceSet
 from topicring.gossip.gossip import Gossip
+from topicring.model.clocks import MAX_UNCHECKED_PAUSE
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
 from topicring.protocol.method import Method
@@ -36,9 +37,6 @@ from topicring.runtime.tasks import TaskSet, gather_results
 
 # The receiver's fences if it is informed, and otherwise None.
 GET_CHECKED_FENCES: Method[None, list[Fence] | None] = Method(82, None, list[Fence] | None)
-# A recovery keeps sending its fence to the unreachable peers for longer than this. It must exceed
-# a standby member's grant (11.5 s), or `is_current` could end a check with one from before a pause.
-MAX_UNCHECKED_PAUSE = 15.0
 # Pauses count as one if the gap between them may be too short for a recovery's call.
 MIN_CUMULATIVE_PAUSE = 2.0
 MAX_PAUSE_GAP = 3.0

@@ -14,6 +14,12 @@ LEASE_DURATION = 3.5
 # The longest lease of any leader that this release waits for. Peers link only if each waits for
 # the other's leases, so a change of both values takes two releases.
 MAX_LEASE_DURATION = 3.5
+# After a longer pause, a member checks for a recovery before it serves. Each release's recovery
+# waits longer than this for an unreachable peer, so it cannot be raised.
+MAX_UNCHECKED_PAUSE = 15.0
+# The longest grant, which is a standby member's. A valid grant ends that check, so one from before
+# such a pause must have expired.
+MAX_GRANT_DURATION = MAX_UNCHECKED_PAUSE - MAX_LEASE_DURATION
 
 
 class LeaseMode(enum.IntEnum):

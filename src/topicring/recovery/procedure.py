@@ -20,9 +20,9 @@ from topicring.fencing.fence import (
     find_open_disputes,
     list_dispute_ids,
 )
-from topicring.fencing.fence_check import MAX_UNCHECKED_PAUSE
 from topicring.fencing.fences import FenceSet
 from topicring.gossip.gossip import Gossip
+from topicring.model.clocks import MAX_UNCHECKED_PAUSE
 from topicring.model.errors import (
     ForbiddenError,
     OutcomeUnknownError,

@@ -8,7 +8,7 @@ asks the clocks of 3 institutions.
 
 import math
 
-from topicring.model.clocks import LeaseMode
+from topicring.model.clocks import MAX_GRANT_DURATION, LeaseMode
 from topicring.protocol.raft_messages import Grant
 from topicring.raft.core import rules
 from topicring.raft.core.clocks import GroupClocks
@@ -106,9 +106,8 @@ class GrantIssuer:
         elif progress.grant is not None and progress.grant.request == request.number:
             return None  # The request stays, and yields a lease once the member has caught up.
         index = rules.get_grant_index(self._local.log.commit_index, self._first_index)
-        timing = self._local.timing
-        # Such a grant is no lease. It is one interval old, and has to last for another one.
-        duration = timing.lease_duration + progress.is_deferred * 2 * timing.standby_interval
+        # A deferred member's grant is no lease.
+        duration = MAX_GRANT_DURATION if progress.is_deferred else self._local.timing.lease_duration
         progress.grant = Grant(request.number, index, is_caught_up, deadline, duration)
         return progress.grant
 

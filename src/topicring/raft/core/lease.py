@@ -6,6 +6,7 @@ leases keeps that exchange, because a recent grant shows that the member is read
 
 import math
 
+from topicring.model.clocks import MAX_GRANT_DURATION
 from topicring.protocol.raft_messages import Grant
 from topicring.raft.core import rules
 from topicring.raft.core.timing import Timing
@@ -84,7 +85,7 @@ class LeaseHolder:
             self.confirmed_request = grant.request
         if grant.index > self.confirmed_index:
             self.confirmed_index = grant.index
-        max_duration = math.inf if self.is_deferred else self._timing.max_lease_duration
+        max_duration = MAX_GRANT_DURATION if self.is_deferred else self._timing.max_lease_duration
         expiry = self._request_times.get(grant.request, -math.inf)
         expiry += min(grant.duration, max_duration)
         if grant.is_caught_up and expiry > self.expiry:

@@ -1,8 +1,9 @@
 """The timeouts of replication, in seconds."""
 
 from dataclasses import dataclass
+from typing import ClassVar
 
-from topicring.model.clocks import LEASE_DURATION, MAX_LEASE_DURATION
+from topicring.model.clocks import LEASE_DURATION, MAX_GRANT_DURATION, MAX_LEASE_DURATION
 
 
 @dataclass(frozen=True)
@@ -32,7 +33,8 @@ class Timing:
     # How long a member defers its fsync, if no write waits for its disk.
     deferred_sync_delay: float = 5.0
     # Between the appends to a standby member (standby.py), up to one heartbeat interval more.
-    standby_interval: float = 4.0
+    # Its grant is one interval old when it arrives, and has to last for another one.
+    standby_interval: ClassVar[float] = (MAX_GRANT_DURATION - MAX_LEASE_DURATION) / 2
 
     def __post_init__(self) -> None:
         if self.lease_duration > self.max_lease_duration:

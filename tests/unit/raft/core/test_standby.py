@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tests.support.raft.group import TIMING, Group, create_member
 from tests.support.raft.steps import replace_voter
+from topicring.model.clocks import MAX_UNCHECKED_PAUSE
 from topicring.model.impairment import Impairment
 from topicring.model.versions import PROTOCOL_VERSION_7
 from topicring.protocol.raft_messages import Append
@@ -248,6 +249,13 @@ def test_standby_member_notices_the_loss_of_its_group():
     group.isolate_members(6)
     duration = group.run_until(lambda: not (group[6].is_current or group[6].local.leader_id))
     assert duration < TIMING.standby_interval + rules.add_drift(TIMING.lease_duration) + 0.5
+
+
+def test_no_leader_can_give_a_grant_that_outlasts_an_unchecked_pause(monkeypatch):
+    monkeypatch.setattr("topicring.raft.core.grants.MAX_GRANT_DURATION", 2 * MAX_UNCHECKED_PAUSE)
+    group = start_group()
+    group.run_for(2 * MAX_GAP)
+    assert 0 < rules.add_drift(group[6].local.lease.expiry - group[6].now) < MAX_UNCHECKED_PAUSE
 
 
 def test_slow_disk_of_a_standby_member_is_detected():
