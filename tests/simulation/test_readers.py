@@ -70,7 +70,7 @@ async def send_traffic(exchange, load_factor, killed_nodes=()):
 async def test_crowd_gets_every_member_without_a_handshake_and_releases_them(exchange):
     links, records = list_links(exchange), list_records(exchange)
     nodes = [node for record in records for node in list_standby_nodes(exchange, record)]
-    assert all(node.peer.membership.replica.log.is_standby for node in nodes)
+    assert sum(not node.replica.log.is_standby for node in nodes) == len(records)
     async with send_traffic(exchange, load_factor=0.5) as traffic:
         await asyncio.sleep(15)
         assert not any(map(count_searches, nodes))

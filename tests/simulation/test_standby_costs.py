@@ -31,18 +31,29 @@ async def start_group(harness, monkeypatch, has_standby):
     voter_names = {member.peer.name for member in members if member.is_voter}
     nodes.sort(key=lambda node: node.name not in voter_names)
     voters, learners = nodes[:VOTER_COUNT], nodes[VOTER_COUNT:]
-    assert [node.replica.log.is_standby for node in learners] == [has_standby] * LEARNER_COUNT
+    learners.sort(key=lambda node: not node.replica.log.is_standby)
+    expected = [has_standby] * (LEARNER_COUNT - 1) + [False]
+    assert [node.replica.log.is_standby for node in learners] == expected
     return voters, learners
 
 
-@parametrize_standby("10.400: a standby member gets writes up to 5 s after their acknowledgement")
+@pytest.mark.parametrize("has_standby", [False, True])
 def test_recovery_from_learners_keeps_acknowledged_writes(harness, monkeypatch, has_standby):
+    recover_from_learners(harness, monkeypatch, has_standby, LEARNER_COUNT)
+
+
+@parametrize_standby("10.400: a standby member gets writes up to 5 s after their acknowledgement")
+def test_recovery_from_any_learner_keeps_acknowledged_writes(harness, monkeypatch, has_standby):
+    recover_from_learners(harness, monkeypatch, has_standby, 1)
+
+
+def recover_from_learners(harness, monkeypatch, has_standby, survivor_count):
     @harness.run_test
     async def run_steps():
         voters, learners = await start_group(harness, monkeypatch, has_standby)
         expected_count = len(get_keys(learners[0])) + 10
         await harness.register_rows(10)
-        harness.destroy_nodes(voters)
+        harness.destroy_nodes(voters + learners[survivor_count:])
         [takeover] = await harness.recover_ranges(learners[0])
         founder = harness.exchange.nodes[takeover.peer]
         await harness.wait_until(lambda: founder.is_leader)

@@ -70,7 +70,19 @@ def test_idle_group_keeps_its_voters_once_peers_have_had_time_to_dial_them():
     group.run_seconds(int(LEASE_RETENTION) - 1)
     assert not group.policy.unleased_ids
     group.run_seconds(1)
-    assert len(group.policy.unleased_ids) == 15
+    assert len(group.policy.unleased_ids) == 14
+
+
+def test_one_learner_on_another_host_keeps_its_lease_and_is_replaced_when_it_fails():
+    group = build_stable_group()
+    voter_hosts = {member.peer.host for member in group.list_readers()}
+    for _ in range(3):
+        [member_id] = set(group.policy.standby_ids) - group.policy.unleased_ids
+        assert group.states[member_id].member.peer.host not in voter_hosts
+        assert group.run_seconds(60) == 0 and member_id not in group.policy.unleased_ids
+        group.update_state(member_id, silence=3.0)
+        group.run_seconds(1)
+        assert member_id in group.policy.unleased_ids
 
 
 @pytest.mark.parametrize("rate", range(600, 2500, 130))
