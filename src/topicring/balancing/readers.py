@@ -85,9 +85,28 @@ class ReaderPolicy:
             for state in states
             if state.member.id in self._demotion_times or self._is_awaited(state)
         )
-        self.unleased_ids = frozenset(
-            state.member.id for state in states if self._needs_no_lease(state, now)
-        )
+        unleased_ids = {state.member.id for state in states if self._needs_no_lease(state, now)}
+        self.unleased_ids = frozenset(unleased_ids - {self._choose_backup_id(states, unleased_ids)})
+
+    def _choose_backup_id(
+        self, states: Sequence[MemberState], unleased_ids: Collection[MemberId]
+    ) -> MemberId | None:
+        """Return the learner that keeps its lease, so that a recovery needs no voter's copy."""
+        voters = [state.member.peer for state in states if state.member.is_voter]
+        hosts, institutions = {p.host for p in voters}, {p.institution for p in voters}
+
+        def rank_candidate(state: MemberState) -> tuple[bool, ...]:
+            member = state.member
+            return (
+                member.peer.host in hosts,
+                member.id in unleased_ids,
+                member.id in self.unleased_ids,
+                state.is_lagging,
+                member.peer.institution in institutions,
+            )
+
+        candidates = [s for s in states if _can_serve_reads(s) and not s.member.is_voter]
+        return min(candidates, key=rank_candidate).member.id if candidates else None
 
     def _is_awaited(self, state: MemberState) -> bool:
         is_published = state.member.id in self.standby_ids
