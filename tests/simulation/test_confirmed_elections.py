@@ -206,8 +206,9 @@ def test_elector_that_is_still_copying_gets_a_snapshot_before_the_first_commit(h
         await harness.check_nothing_is_lost()
 
 
-def test_new_copy_of_an_old_snapshot_is_not_confirmed_with_a_replaced_voter(harness):
-    """A restarted leader has applied only its checkpoint, which lists the 3 founders."""
+def test_new_copy_of_an_old_snapshot_is_not_confirmed_with_a_replaced_voter(harness, monkeypatch):
+    """A restarted leader of 0.6.0 has applied only its checkpoint, which lists the 3 founders."""
+    monkeypatch.setattr("topicring.raft.core.node.Node._restore_commit_index", lambda _: None)
 
     @harness.run_test
     async def run_steps():
