@@ -23,6 +23,7 @@ BOUNDS = {
     "disks": "PEERS=3 SLOTS=3 FAULTY=1 ENTRIES=5 FAULTS=1",
     "evidence": "PEERS=4 ENTRIES=4",
     "copies": "ENTRIES=4",
+    "commits": "TERMS=3 ENTRIES=4",
     "forks": "LENGTH=3",
     "rivals": "",
     "fences": "VOTERS=3 COLOCATED=2",

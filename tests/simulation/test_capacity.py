@@ -5,7 +5,6 @@ from unittest import mock
 
 import pytest
 
-from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.limit_steps import get_size, remove_limits
 from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.script import define_script_test, run_script
@@ -77,10 +76,6 @@ def test_voter_installs_a_snapshot_beside_its_old_copy_after_a_power_cut(resourc
     restart_beside_old_copy(resource, later_write_count=80)
 
 
-@mark_open_bug(
-    "10.331: an elector must store its leader's whole log before any of it commits",
-    match="no convergence",
-)
 def test_voter_with_a_small_disk_catches_up_with_a_long_log_after_a_power_cut():
     restart_beside_old_copy("disk", later_write_count=140)
 

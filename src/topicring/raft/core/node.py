@@ -345,7 +345,16 @@ class Node:
         self._election_count = 0
         self.local.is_host_suspected = False
         self.local.leader_id = self.local.id
+        if campaign.get_electors():
+            self._restore_commit_index()
         self.leader = Leader(self.local, campaign, now)
+
+    def _restore_commit_index(self) -> None:
+        """Take the commit index that this member would still have without a restart.
+
+        The next commit needs every elector, whose disk may not fit the log since the checkpoint.
+        """
+        self.local.log.commit_index = self.follower.get_committed_index()
 
     def _enter_term(self, term: int, now: float) -> None:
         self._step_down(now)
