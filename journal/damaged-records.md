@@ -19,7 +19,7 @@ The rows need no record. The log after the checkpoint does: a leader also logs d
 | Option | Result |
 |---|---|
 | Open the replica without the damaged block | Members would apply one log differently. Not built. |
-| Evict the block by a new log command | It helps only while a majority has not restarted. Not built. |
+| Evict the block by a new log command | It helps only while a majority has not restarted. Added later, for [10.237](bugs/bug-10.237-damaged-records-block-joins.md). |
 | `recover` skips the block, and relies on its request floor | The first guess. A logged duplicate undoes a later write, and so does a late one from a fast clock, which is above the floor. |
 | It also expires the block's span of issue times before the replay | That drops each new logged write from that span: up to 60 s of them after one fast client, or the batches in flight during a load. |
 | **The checkpoint has 8 bytes for each request in a file: its issue time and a 16-bit hash** | The replay omits only those requests, and afterwards their times count as evicted. Chosen. |

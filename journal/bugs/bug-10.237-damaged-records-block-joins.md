@@ -1,7 +1,8 @@
-# 10.237: no peer can join if every member's deduplication records are damaged (open)
+# 10.237: no peer could join if every member's deduplication records were damaged (partly open)
 
 - **Found by** an audit, with a fault beyond the fault model: see [damaged records](../damaged-records.md).
-- **Symptom.** The rows are intact, but a joiner gets no copy until later writes have evicted those records. A member that restarts quarantines its copy.
+- **Symptom.** The rows are intact, but a joiner got no copy until later writes had evicted those records, which in a quiet range is never. A member that restarts quarantines its copy.
 - **Cause.** No member can repair the file, and members without those records would apply one log differently.
-- **Fix.** None yet. A log command could evict the records while a majority runs.
-- **Test.** `test_peer_joins_a_range_whose_members_all_have_damaged_deduplication_records`, an expected failure. It passes if one member is intact, and leaves out the restarts.
+- **Fix.** A leader with such a file logs a `FullEviction` once those records are 120 s old. It also evicts below the soft limits, so each member's next checkpoint drops the file. A retry of an evicted request gets `request_expired`, as after any eviction.
+- **Remains.** A member that restarts before that, or before anything has read the damaged block, still quarantines its copy. If most do, the range needs `recover`. A group with a member of 0.6.0 logs no such command.
+- **Tests.** `test_peer_joins_a_range_whose_members_all_have_damaged_deduplication_records`, and the expected failure `test_members_restart_before_their_damaged_deduplication_records_are_evicted`.

@@ -119,18 +119,42 @@ def test_damaged_deduplication_records_are_replaced_by_the_state_of_another_memb
     run_script(damage_records, [5], **OPTIONS)
 
 
-@mark_open_bug("10.237: no member has the records, and none serves a copy without them")
+async def damage_all_records(controller):
+    for node in controller.get_voters(controller.get_group_ids()[0]):
+        await list_segment_paths(node)
+        for file in node.replica.state.history.list_files():
+            [path] = (p for p, _ in node.drive.list_files() if p.endswith(file.ref.name))
+            node.drive.file_system.flip_bit(path, 0)
+            file.report_damage("a test has flipped a bit")
+
+
+@mark_open_bug("10.237: a start needs the records, and the group has not evicted them yet")
+def test_members_restart_before_their_damaged_deduplication_records_are_evicted():
+    async def damage_and_restart(controller):
+        await damage_all_records(controller)
+        nodes = list(controller.exchange.nodes.values())
+        for node in nodes:
+            node.kill()
+        start_nodes(nodes)
+        await asyncio.sleep(30)
+        assert all(node.is_ready for node in nodes), "open bug"
+
+    run_script(damage_and_restart, [5], **OPTIONS | {"request_rate": 0.0})
+
+
 def test_peer_joins_a_range_whose_members_all_have_damaged_deduplication_records():
     async def damage_records(controller):
-        for node in controller.get_voters(controller.get_group_ids()[0]):
-            await list_segment_paths(node)
-            for file in node.replica.state.history.list_files():
-                [path] = (p for p, _ in node.drive.list_files() if p.endswith(file.ref.name))
-                node.drive.file_system.flip_bit(path, 0)
-                file.report_damage("a test has flipped a bit")
+        await damage_all_records(controller)
         joiner = controller.exchange.add_node()
         await asyncio.sleep(180)
-        assert joiner.replica and joiner.replica.state.table.row_count, "open bug"
+        assert joiner.replica and joiner.replica.state.table.row_count
+        nodes = list(controller.exchange.nodes.values())
+        await wait_for_repair(controller, nodes)
+        for node in nodes:
+            node.kill()
+        start_nodes(nodes)
+        await wait_for_repair(controller, nodes)
+        assert not any(node.drive.image.quarantined for node in nodes)
 
     run_script(damage_records, [5], **OPTIONS | {"request_rate": 0.0})
 

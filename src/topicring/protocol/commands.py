@@ -48,6 +48,10 @@ class StrictEviction(Eviction, tag=61):
     """Evicts no later record, whatever the size of the history."""
 
 
+class FullEviction(Eviction, tag=104):
+    """Also evicts below the soft limits, and no later record. From protocol version 7 on."""
+
+
 class TimedWrite(msgspec.Struct, array_like=True, tag=60, gc=False, forbid_unknown_fields=True):
     """A write that may evict only records up to a time that the leader chose."""
 
@@ -122,7 +126,9 @@ class MergedWrite(TimedWrite, tag=63, gc=False):
 
 
 # These change neither rows nor ownership, so only later writes need their commit.
-HistoryCommand = Eviction | StrictEviction | FloorCorrection | DictionaryChange | Annotation
+HistoryCommand = (
+    Eviction | StrictEviction | FullEviction | FloorCorrection | DictionaryChange | Annotation
+)
 _Control = SourceStep | TargetStep | Takeover | HistoryCommand
 Command = Registration | Deletion | _Control | TimedWrite | AttributedWrite | MergedWrite
 

@@ -11,7 +11,7 @@ from topicring.membership.leadership.stop_granter import StopGranter
 from topicring.membership.leadership.transfer import LeadershipTransfer
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
-from topicring.replica.writes.eviction import evict_old_records
+from topicring.replica.writes.eviction import evict_damaged_records, evict_old_records
 from topicring.runtime.tasks import TaskSet
 
 
@@ -50,6 +50,7 @@ class LeaderTasks:
         self._tasks.spawn(readers.run(self.publisher.publish_record))
         self._tasks.spawn(replica.verifier.run_checks())
         self._tasks.spawn(evict_old_records(context.runtime, replica))
+        self._tasks.spawn(evict_damaged_records(replica))
 
     async def close(self) -> None:
         await self._tasks.close()

@@ -318,6 +318,22 @@ class RequestHistory:
     def evict_records_until(self, last_issue_time_ms: int, is_strict: bool) -> None:
         self._evict_records([(last_issue_time_ms, MAX_EVICTIONS_PER_COMMAND, 0, 0)], is_strict)
 
+    def evict_all_records_until(self, last_issue_time_ms: int) -> None:
+        """Like `evict_records_until`, but also below the soft limits."""
+        # Counts of later writes are subtracted from the usage, so these cancel the limits.
+        counts = -SOFT_REQUEST_LIMIT, -SOFT_ROW_LIMIT
+        self._evict_records([(last_issue_time_ms, MAX_EVICTIONS_PER_COMMAND, *counts)], True)
+
+    def find_damaged_issue_time_ms(self) -> int | None:
+        """Return the last issue time of the records in this member's damaged files, if any."""
+        keys = [
+            run.newest_key
+            for run in self._runs
+            if run.block and isinstance(source := run.block.source, BlockLocation)
+            if source.file.damage
+        ]
+        return get_issue_time_ms(max(keys)) if keys else None
+
     def _find_parts(self, prefix: bytes) -> list[_Part]:
         """Return the parts whose request key starts with `prefix`."""
         if prefix > self._newest_key:

@@ -15,6 +15,7 @@ from topicring.protocol.commands import (
     DictionaryChange,
     Eviction,
     FloorCorrection,
+    FullEviction,
     StopGrants,
     StrictEviction,
     Takeover,
@@ -226,6 +227,10 @@ def apply_command(state: RangeState, command: DecodedCommand, index: int) -> obj
     if isinstance(command, Annotation):
         if isinstance(command, StopGrants):
             state.stop_grants = command.grants
+        return None
+    if isinstance(command, FullEviction):
+        if state.handoff is None:  # As in `can_evict_records`.
+            state.history.evict_all_records_until(command.last_issue_time_ms)
         return None
     if isinstance(command, Eviction):
         if state.can_evict_records(command.last_issue_time_ms):
