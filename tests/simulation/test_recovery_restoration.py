@@ -19,6 +19,7 @@ from topicring.fencing.fence import Fence
 from topicring.model.errors import InvalidRequestError, UnavailableError
 from topicring.model.request_id import generate_request_id
 from topicring.model.ring import COPY_COUNT
+from topicring.protocol.steps import SourcePhase, TargetPhase
 from topicring.raft.core.errors import StateRollbackError
 from topicring.recovery import grant_check, procedure
 from topicring.recovery.lost_copies import CHECK_PERIOD
@@ -294,6 +295,42 @@ def test_a_later_checkpoint_is_named_only_if_it_has_a_later_write(harness, is_wr
         )
         await return_after_recovery(harness, stale, [leader, *others])
         assert bool(await collect_notices(harness)) == is_written
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+@pytest.mark.parametrize("phase", [SourcePhase.COPYING, TargetPhase.SEALED], ids=lambda x: x.name)
+def test_a_copy_in_a_handoff_is_named_only_if_it_has_a_later_write(harness, phase, is_written):
+    @harness.run_test
+    async def run_steps():
+        source, target = await harness.start_groups(2)
+        stale, *others = sort_leader_last(source if isinstance(phase, SourcePhase) else target)
+        await harness.register_rows(50)
+        await asyncio.sleep(10)
+        stale.kill()
+        if is_written:
+            await harness.register_rows(50)
+        harness.request_handoff(source, target)
+        state = others[-1].replica.state
+        async with asyncio.timeout(60):
+            while getattr(state.outgoing or state.incoming, "phase", None) is not phase:
+                await asyncio.sleep(0.001)
+        await return_after_recovery(harness, stale, others)
+        assert bool(await collect_notices(harness)) == is_written
+
+
+def test_a_restoration_of_some_keys_of_a_group_founds_one_group(harness):
+    """Two groups would share its 5 members, and one with 2 voters takes no write."""
+
+    @harness.run_test
+    async def run_steps():
+        stopped, neighbours = await harness.start_groups(2)
+        group, expected_keys = format_group(stopped[0]), harness.list_stored_keys()
+        await return_after_recovery(harness, neighbours[0], stopped)
+        await collect_notices(harness)
+        report = await restore_group(neighbours[0], group)
+        assert len(report.takeovers) == 1
+        assert await collect_notices(harness) == {}
+        assert len(harness.get_groups()) == 1 and harness.list_stored_keys() == expected_keys
 
 
 def test_a_recovery_that_lost_nothing_leaves_nothing_to_restore(harness):

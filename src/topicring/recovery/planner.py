@@ -1,5 +1,6 @@
 """Decides which copy takes over each key that no live group owns. Pure."""
 
+import math
 from collections.abc import Collection, Iterator, Sequence
 
 import msgspec
@@ -63,10 +64,12 @@ def plan_recovery(
     local: PeerInfo,
     kept_names: Collection[str] = (),
     fixed_choices: Sequence[Choice] = (),
+    max_founder_count: float = math.inf,
 ) -> Plan:
     """A live group keeps every key that it owns. Each other key goes to its best copy.
 
     `fixed_choices`, if any, name those copies instead. They are in key order, and fill all gaps.
+    Once the plan has `max_founder_count` new groups, further quarantined copies are imported.
     """
     live = {group.id: group for group in survey.groups if group.is_live}
     leaders = {id_: SurveyedCopy(g.best, g.state) for id_, g in live.items()}
@@ -86,10 +89,16 @@ def plan_recovery(
         holder = choice.copy.holder if choice.copy else None
         return bool(holder and holder.is_quarantined and survey.replies[holder.name].lacks_capacity)
 
+    def is_limited(choice: Choice) -> bool:
+        is_quarantined = choice.copy is not None and choice.copy.holder.is_quarantined
+        return is_quarantined and max_founder_count < math.inf
+
+    max_owner_count = len(owners) + max_founder_count
     remaining = [
         choice
-        for choice in sorted(choices, key=lacks_capacity)
+        for choice in sorted(choices, key=lambda item: (lacks_capacity(item), is_limited(item)))
         if (owners and lacks_capacity(choice))
+        or (is_limited(choice) and len(owners) >= max_owner_count)
         or not _assign_to_holder(survey, live, owners, choice)
     ]
     if remaining and not owners:

@@ -93,8 +93,8 @@ def _has_last_write(source: Restoration, copy: Copy) -> bool:
         or source.group_id != copy.holder.group_id
         or source.lineage.recoveries != member.lineage.recoveries
         or source.version.generation != copy.version.generation
-        or state.outgoing
-        or state.incoming
+        # Until the generation changes, a handoff changes no row of the owned interval.
+        or copy.interval != state.interval
     ):
         return False
     term, common_index = source.position
@@ -159,8 +159,10 @@ def plan_restoration(
         for g in survey.groups
     ]
     choices.sort(key=lambda choice: choice.interval)
+    survey = dataclasses.replace(survey, groups=groups)
+    # More groups would share the same members, and one with under 3 voters takes no write.
     plan = plan_recovery(
-        dataclasses.replace(survey, groups=groups), routes, local, fixed_choices=choices
+        survey, routes, local, fixed_choices=choices, max_founder_count=len(replaced)
     )
     return replace(plan, replaced_groups=replaced)
 
