@@ -30,6 +30,6 @@ repeatable with its own options. A local cluster that creates its own exchange p
 - After `cluster down --delete`, a new cluster of the same exchange needs `--replace-ring`. So does one whose `cluster up` failed in the
   moment between the record and the founders' replies. That replaces the 69 lines of `cluster/local_peers.py`.
 - If the ring is founded on another host with `--first-ring`, the ticket stays valid on the host of `init`, until a `renew`, `revoke --via` or
-  `replace-root` there reaches the ring. Nothing on that host differs from an exchange without a ring. The same holds for a ticket that is restored with a whole home directory.
+  `replace-root` there reaches the ring. Nothing on that host differs from an exchange without a ring. The same holds for a ticket that is restored with a disk image; one that is restored as a file has another change time, and is refused.
 
 Tests: `tests/integration/test_second_ring.py`, `tests/unit/trust/test_founding_ticket.py`.

@@ -2,6 +2,7 @@
 
 A copy of the exchange directory that predates the ring equals a new one, so nothing in it can show
 that no ring exists. The ticket is therefore kept outside, where no copy or backup restores it.
+A backup of the whole home directory does, but no restore of files can set their change times.
 """
 
 import contextlib
@@ -29,6 +30,7 @@ def create_ticket(authority: Authority) -> None:
         raise OSError(f"{path.parent} is inside the exchange directory")
     create_directory(path.parent)
     write_private_file(path, b"")
+    write_private_file(_get_stamp_path(path), b"%d" % path.stat().st_ctime_ns)
 
 
 def check_declarations(
@@ -72,6 +74,7 @@ def discard_ticket(authority: Authority) -> None:
 def _delete_ticket(authority: Authority) -> None:
     path = _get_ticket_path(authority)
     path.unlink(missing_ok=True)
+    _get_stamp_path(path).unlink(missing_ok=True)
     sync_directory(path.parent)  # Otherwise a power loss restores it.
 
 
@@ -79,9 +82,17 @@ def _get_ticket_path(authority: Authority) -> Path:
     return get_state_directory() / f"founding-ticket-{authority.manifest.exchange_id}"
 
 
+def _get_stamp_path(ticket_path: Path) -> Path:
+    """The ticket cannot hold its own change time, because writing that would change it."""
+    return ticket_path.with_name(f"{ticket_path.name}.ctime")
+
+
 def _open_ticket(authority: Authority) -> BinaryIO:
+    path = _get_ticket_path(authority)
     try:
-        return _get_ticket_path(authority).open("r+b")
+        if _get_stamp_path(path).read_bytes() != b"%d" % path.stat().st_ctime_ns:
+            _raise_missing_ticket(authority)
+        return path.open("r+b")
     except OSError:
         _raise_missing_ticket(authority)
 
@@ -90,7 +101,8 @@ def _raise_missing_ticket(authority: Authority) -> NoReturn:
     raise InvalidRequestError(
         f"exchange {authority.manifest.exchange_id} may have a ring, although "
         f"{authority.directory} has no {RING_FILE}: this user has no unspent founding ticket from "
-        "`topicring init` on this host. A second ring would lack the first one's descriptors, so "
-        "start further peers with --join. Pass --first-ring only if the exchange has never had a "
-        "ring, or --replace-ring if no peer has its ring's data any more"
+        "`topicring init` on this host, or only a copied or altered one. A second ring would lack "
+        "the first one's descriptors, so start further peers with --join. Pass --first-ring only "
+        "if the exchange has never had a ring, or --replace-ring if no peer has its ring's data "
+        "any more"
     )

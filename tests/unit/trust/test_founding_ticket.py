@@ -1,4 +1,5 @@
 import os
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from unittest import mock
@@ -43,6 +44,18 @@ def test_waiting_caller_finds_the_ticket_spent(authority):
         future = executor.submit(spend_again)
         wait([future], timeout=0.2)  # Without the lock, it finishes now.
     assert "--first-ring" in str(future.exception()) and not has_entered.is_set()
+
+
+def test_spent_ticket_stays_invalid_after_a_restore_of_the_home_directory(authority, tmp_path):
+    create_ticket(authority)
+    backup = shutil.copytree(tmp_path / "state", tmp_path / "backup")
+    backup_time = backup.stat().st_ctime_ns
+    with spend_ticket(authority):
+        while backup.stat().st_ctime_ns == backup_time:  # Until the file system's clock ticks.
+            backup.touch()
+    shutil.copytree(backup, tmp_path / "state", dirs_exist_ok=True)
+    with pytest.raises(InvalidRequestError, match="may have a ring"):
+        check_declarations(authority, None, first_ring=False, replace_ring=False)
 
 
 def test_ticket_is_of_one_exchange(authority, tmp_path):
