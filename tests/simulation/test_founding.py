@@ -7,6 +7,7 @@ from unittest import mock
 
 import pytest
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.election_operator import wait_for_election
 from tests.support.simulation.host import WALL_TIME_ORIGIN
@@ -140,6 +141,29 @@ def test_founders_that_name_each_other_need_no_answer_from_another_seed():
         await exchange.wait_until(lambda: late_node.is_ready)
 
     run_scenario(build_plain_scenario(), script=run_command)
+
+
+@pytest.mark.parametrize(
+    "paused_count", [2, pytest.param(3, marks=mark_open_bug("10.412: their offers have expired"))]
+)
+def test_ring_forms_although_founders_are_paused_after_their_offers(paused_count):
+    async def pause_founders(exchange):
+        nodes, create_group = await exchange.start_founders(5), founding.create_group
+
+        async def pause_and_create_group(*arguments):
+            for node in nodes[:paused_count]:
+                node.host.pause(stop_clock=False)
+            await create_group(*arguments)
+
+        with mock.patch.object(founding, "create_group", pause_and_create_group):
+            command = asyncio.create_task(exchange.run_bootstrap(nodes))
+            await asyncio.sleep(OFFER_LIFETIME + 5)
+        for node in nodes[:paused_count]:
+            node.host.resume()
+        await asyncio.gather(command, asyncio.sleep(60), return_exceptions=True)
+        assert all(node.is_ready for node in nodes), "open bug"
+
+    run_scenario(build_plain_scenario(), script=pause_founders)
 
 
 @pytest.mark.parametrize("sender_error", [-100.0, 100.0])
