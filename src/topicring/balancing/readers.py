@@ -106,7 +106,7 @@ class ReaderPolicy:
             )
 
         candidates = [s for s in states if _can_serve_reads(s) and not s.member.is_voter]
-        return min(candidates, key=rank_candidate).member.id if candidates else None
+        return min(reversed(candidates), key=rank_candidate).member.id if candidates else None
 
     def _is_awaited(self, state: MemberState) -> bool:
         is_published = state.member.id in self.standby_ids

@@ -73,14 +73,15 @@ def test_idle_group_keeps_its_voters_once_peers_have_had_time_to_dial_them():
     assert len(group.policy.unleased_ids) == 14
 
 
-def test_one_learner_on_another_host_keeps_its_lease_and_is_replaced_when_it_fails():
+@pytest.mark.parametrize("fault", [{"silence": 3.0}, {"impairment": Impairment.SLOW_APPENDS}])
+def test_one_learner_on_another_host_keeps_its_lease_and_is_replaced_when_it_fails(fault):
     group = build_stable_group()
     voter_hosts = {member.peer.host for member in group.list_readers()}
     for _ in range(3):
         [member_id] = set(group.policy.standby_ids) - group.policy.unleased_ids
         assert group.states[member_id].member.peer.host not in voter_hosts
         assert group.run_seconds(60) == 0 and member_id not in group.policy.unleased_ids
-        group.update_state(member_id, silence=3.0)
+        group.update_state(member_id, **fault)
         group.run_seconds(1)
         assert member_id in group.policy.unleased_ids
 
