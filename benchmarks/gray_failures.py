@@ -127,6 +127,18 @@ class Exchange:
         self.processes[host].terminate()
         self.processes[host].wait()
 
+    def limit_peers(self, controller, limits, hosts=None):
+        """Move the peers of `hosts`, by default all, into one new cgroup with `limits`."""
+        cgroup = Path(f"/sys/fs/cgroup/{controller}/topicring-{os.getpid()}")
+        cgroup.mkdir()
+        self.cleanup.callback(cgroup.rmdir)
+        for name, value in limits.items():
+            (cgroup / f"{controller}.{name}").write_text(str(value))
+        for host in hosts or self.processes:
+            self.cleanup.callback(self.processes[host].wait)
+            self.cleanup.callback(self.processes[host].kill)
+            (cgroup / "cgroup.procs").write_text(str(self.processes[host].pid))
+
     def start_process(self, command, **options):
         process = subprocess.Popen(command, cwd=self.directory, env=self._environment, **options)
         self.cleanup.callback(process.wait)
@@ -394,12 +406,6 @@ def run_doctor(exchange):
 def run_throttled_leader(exchange):
     exchange.bootstrap_ring(6)
     leader, other, *_ = exchange.get_voters()
-    cgroup = Path(f"/sys/fs/cgroup/cpu/topicring-{os.getpid()}")
-    cgroup.mkdir()
-    exchange.cleanup.callback(cgroup.rmdir)
-    exchange.cleanup.callback(exchange.processes[leader].wait)
-    exchange.cleanup.callback(exchange.processes[leader].kill)
-    (cgroup / "cpu.cfs_quota_us").write_text("10000")
     is_finished = threading.Event()
 
     def send_queries():
@@ -411,7 +417,7 @@ def run_throttled_leader(exchange):
     for _ in range(4):
         threading.Thread(target=send_queries, daemon=True).start()
     with exchange.measure_writes(other, 25):
-        (cgroup / "cgroup.procs").write_text(str(exchange.processes[leader].pid))
+        exchange.limit_peers("cpu", {"cfs_quota_us": 10_000}, [leader])
         started_at = time.monotonic()
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: exchange.get_voters(other)[0] != leader, timeout=20)

@@ -1,0 +1,331 @@
+"""Overloads the CPU, links, disk or memory of 5 real peers with each kind of request.
+
+A closed loop measures the capacity. A *steady* client then offers 40% of it throughout, and a
+*probe* client sends a few queries and single writes. *Burst* clients raise the total to 3 times the
+capacity for a while. All are `AsyncClient`s with their default retries, each role with an address
+and a publisher of its own.
+
+A case passes if the steady and probe clients are as fast as before within 10 s, with the same term
+and members. For reads, that counts from the start of the last burst call, so it includes the
+retries. A write has 60 s to wait for its turn, so there it counts from the end of the last one.
+
+Needs root, iproute2, nftables, openssl, loop devices, and the cgroup v1 cpu and blkio controllers.
+`--python` selects the peers' release, and `--older-python` that of every second peer.
+
+    python benchmarks/overload_matrix.py cpu link disk memory --kinds single query
+"""
+
+import argparse
+import asyncio
+import collections
+import contextlib
+import ctypes
+import math
+import multiprocessing
+import os
+import resource
+import ssl
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import numpy as np
+from gray_failures import Exchange, run_shell, wait_until
+from request_kinds import INITIAL_ROW_COUNT, KINDS, MAX_ROW_COUNT, RequestGenerator, run_load
+
+from topicring import AsyncClient, Client
+
+PEER_COUNT = 5
+ADDRESSES = [f"10.0.0.{host}" for host in range(1, PEER_COUNT + 1)]
+CLIENT_HOSTS = {"steady": 101, "probe": 102, "burst": 103}
+BURST_PROCESS_COUNT = 2
+PROBE_KINDS = "query", "single"
+PROBE_RATE = 4
+OVERLOAD_FACTOR = 3
+CAPACITY_DURATION = 10
+WARMUP_DURATION = 4
+BASELINE_DURATION = 10
+RECOVERY_TIMEOUT = 10
+OBSERVED_DURATION = 18  # After the overload.
+WINDOW_DURATION = 2
+
+MEGABITS_PER_SECOND = 10  # Of each peer, in each direction.
+CPU_CORE_SHARE = 0.5  # Of all peers together, as are the disk's limits.
+DISK_LIMITS = {"write_bps": 6 << 20, "write_iops": 400, "read_bps": 20 << 20, "read_iops": 1000}
+MAX_MEMORY_BYTES = 400 << 20  # Of each peer.
+
+TABLE_HEADER = """\
+| Bottleneck | Kind | Capacity, calls/s | Goodput | Burst calls | Other calls meanwhile | Drain, s \
+| Recovery, s | Peak MiB | Term and members | Result |
+|---|---|--:|--:|---|---|--:|--:|--:|---|---|"""
+
+# The forked clients read these times, so that the benchmark can end a load at any moment.
+end_times = {role: multiprocessing.Value("d", math.inf, lock=False) for role in CLIENT_HOSTS}
+
+
+def create_client(client_type, addresses, token, certificate_path):
+    context = certificate_path and ssl.create_default_context(cafile=certificate_path)
+    urls = [f"{'https' if context else 'http'}://{address}:7400" for address in addresses]
+    return client_type(urls, token, allow_insecure_token=True, ssl_context=context)
+
+
+class MixedExchange(Exchange):
+    older_python = certificate_path = None
+
+    def enable_https(self):
+        path = self.certificate_path = self.directory / "https.pem"
+        names = ",".join(f"IP:{address}" for address in ADDRESSES)
+        run_shell(
+            "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 365 "
+            "-subj /CN=ring "
+            f"-addext subjectAltName={names} -keyout {path} -out {path} 2>/dev/null"
+        )
+        self.http_options = ["--http-cert", str(path), "--http-key", str(path)]
+
+    def connect(self, host):
+        return create_client(Client, [ADDRESSES[host - 1]], self._token, self.certificate_path)
+
+    def start_peer(self, host, name=None):
+        python = self._python
+        self._python = self.older_python if self.older_python and host % 2 == 0 else python
+        super().start_peer(host, name)
+        self._python = python
+
+    def add_clients(self):
+        self.tokens = {}
+        for role, host in CLIENT_HOSTS.items():
+            self.add_host(host)
+            result = self.run_command("issue-token", "--publisher", role, "--write-rate", "0")
+            self.tokens[role] = result.stdout.strip()
+
+    def get_membership(self):
+        """Return the highest term, and the members of each range."""
+        term = max(self.connect(host).get_status(timeout=30).term for host in self.processes)
+        ranges = self.connect(1).get_ring(timeout=30).ranges
+        return term, [(sorted(entry.voters), sorted(entry.learners)) for entry in ranges]
+
+    def take_peak_memory(self):
+        """Return the largest resident size of any peer since the last call."""
+        sizes = []
+        for process in self.processes.values():
+            status = Path(f"/proc/{process.pid}/status").read_text()
+            sizes.append(int(status.partition("VmHWM:")[2].split()[0]) << 10)
+            Path(f"/proc/{process.pid}/clear_refs").write_text("5")
+        return max(sizes)
+
+
+def limit_links(exchange):
+    qdisc = f"root tbf rate {MEGABITS_PER_SECOND}mbit burst 64kb latency 50ms"
+    for host in exchange.processes:
+        run_shell(f"tc qdisc add dev v{host} {qdisc} && tc -n h{host} qdisc add dev eth0 {qdisc}")
+
+
+def limit_cpu(exchange):
+    quota = int(20_000 * CPU_CORE_SHARE)
+    exchange.limit_peers("cpu", {"cfs_period_us": 20_000, "cfs_quota_us": quota})
+
+
+def limit_disk(exchange):
+    """The page cache would serve all reads, so a thread drops the peers' files from it."""
+    device = exchange.directory.stat().st_dev
+    number = f"{os.major(device)}:{os.minor(device)}"
+    limits = {f"throttle.{name}_device": f"{number} {rate}" for name, rate in DISK_LIMITS.items()}
+    exchange.limit_peers("blkio", limits)
+    is_finished = threading.Event()
+
+    def drop_cached_files():
+        while not is_finished.wait(0.5):
+            with contextlib.suppress(FileNotFoundError):  # A merge has deleted it.
+                for path in filter(Path.is_file, exchange.directory.glob("data*/**/*")):
+                    with path.open("rb") as file:
+                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    thread = threading.Thread(target=drop_cached_files)
+    thread.start()
+    exchange.cleanup.callback(thread.join)
+    exchange.cleanup.callback(is_finished.set)
+
+
+# Requests pile up in memory only behind another limit, so `memory` adds `--max-memory` to `cpu`.
+BOTTLENECKS = {"cpu": limit_cpu, "link": limit_links, "disk": limit_disk, "memory": limit_cpu}
+
+
+def run_client(role, token, certificate_path, kind_name, call_rate, index):
+    with Path(f"/run/netns/h{CLIENT_HOSTS[role]}").open() as namespace:
+        if ctypes.CDLL(None, use_errno=True).setns(namespace.fileno(), 0):
+            raise OSError(ctypes.get_errno(), f"cannot enter the network namespace of {role}")
+    addresses = ADDRESSES[index:] + ADDRESSES[:index]
+    client = create_client(AsyncClient, addresses, token, certificate_path)
+    row_indices = range(index, MAX_ROW_COUNT, BURST_PROCESS_COUNT)  # Disjoint for each process.
+    load = run_load(client, row_indices, kind_name, call_rate, lambda: end_times[role].value)
+    return asyncio.run(load)
+
+
+def find_recovery_time(samples, baseline_end, origin):
+    """Return the seconds from `origin` to the end of the last window with slow or failed calls."""
+    baseline = [s.end_time - s.start_time for s in samples if s.start_time < baseline_end]
+    max_latency = 2 * np.percentile(baseline, 90) + 0.05
+    windows = collections.defaultdict(list)
+    for start_time, end_time, outcome in samples:
+        is_slow = outcome != "ok" or end_time - start_time > max_latency
+        windows[(start_time - origin) // WINDOW_DURATION].append(is_slow)
+    slow_indices = [index for index, flags in windows.items() if np.mean(flags) > 0.25]
+    return WINDOW_DURATION * (max([-1, *slow_indices]) + 1)
+
+
+def compute_capacity(samples):
+    """Return the calls a second of a closed loop, after the connections have opened."""
+    first_time, last_time = min(samples).start_time, max(s.end_time for s in samples)
+    first_time += WARMUP_DURATION
+    shares = [
+        (end_time - max(start_time, first_time)) / (end_time - start_time)
+        for start_time, end_time, outcome in samples
+        if outcome == "ok" and end_time > first_time
+    ]
+    return sum(shares) / (last_time - first_time)
+
+
+def format_outcomes(samples):
+    counts = collections.Counter(sample.outcome for sample in samples)
+    return ", ".join(f"{count} {outcome}" for outcome, count in counts.most_common())
+
+
+def print_timeline(name, samples, origin):
+    """Print the median latency in ms of each window, and the number of its failed calls."""
+    windows = collections.defaultdict(list)
+    for sample in sorted(samples):
+        windows[int((sample.start_time - origin) // WINDOW_DURATION)].append(sample)
+    cells = []
+    for index, calls in windows.items():
+        latency = np.median([call.end_time - call.start_time for call in calls])
+        failure_count = sum(call.outcome != "ok" for call in calls)
+        cells.append(f"{'| ' * (index == 0)}{1000 * latency:.0f}")
+        cells[-1] += f"!{failure_count}" if failure_count else ""
+    print(f"    {name}: {' '.join(cells)}")
+
+
+def measure_case(exchange, pool, kind_name, options):
+    """Print one row of the table, and return whether the case has passed."""
+
+    def start_load(role, name, call_rate, index):
+        arguments = exchange.tokens[role], exchange.certificate_path, name, call_rate
+        return pool.submit(run_client, role, *arguments, index)
+
+    def run_burst(duration, total_rate=None):
+        end_times["burst"].value = time.monotonic() + duration
+        call_rate = total_rate and total_rate / BURST_PROCESS_COUNT
+        indices = range(BURST_PROCESS_COUNT)
+        futures = [start_load("burst", kind_name, call_rate, index) for index in indices]
+        return [sample for future in futures for sample in future.result()]
+
+    first_membership = exchange.get_membership()
+    samples = run_burst(CAPACITY_DURATION)
+    capacity = compute_capacity(samples)
+    time.sleep(options.pause)
+
+    end_times["steady"].value = end_times["probe"].value = math.inf
+    futures = {"steady": start_load("steady", kind_name, options.steady_share * capacity, 0)}
+    futures |= {f"probe {name}": start_load("probe", name, PROBE_RATE, 0) for name in PROBE_KINDS}
+    time.sleep(BASELINE_DURATION)
+    burst_start = time.monotonic()
+    burst = run_burst(options.duration, (OVERLOAD_FACTOR - options.steady_share) * capacity)
+    fall_time, drain_time = burst_start + options.duration, time.monotonic()
+    origin = max(drain_time, fall_time) if KINDS[kind_name].is_write else fall_time
+    end_times["steady"].value = end_times["probe"].value = origin + OBSERVED_DURATION
+    loads = {name: future.result() for name, future in futures.items()}
+
+    recovery_time = max(find_recovery_time(load, burst_start, origin) for load in loads.values())
+    others = [s for load in loads.values() for s in load if burst_start <= s.start_time < origin]
+    done_count = sum(s.outcome == "ok" for s in burst + loads["steady"] if s.end_time < drain_time)
+    done_count -= sum(s.end_time < burst_start for s in loads["steady"])
+    is_stable = exchange.get_membership() == first_membership
+    peak_bytes = exchange.take_peak_memory()
+    is_within_memory = peak_bytes <= MAX_MEMORY_BYTES or options.bottleneck != "memory"
+    has_passed = recovery_time <= RECOVERY_TIMEOUT and is_stable and is_within_memory
+    cells = [
+        *(options.bottleneck, kind_name, f"{capacity:.3g}"),
+        f"{done_count / (drain_time - burst_start) / capacity:.0%}",
+        format_outcomes(burst),
+        format_outcomes(others),
+        f"{max(drain_time - fall_time, 0):.0f}",
+        f"{recovery_time:.0f}",
+        f"{peak_bytes >> 20}",
+        "same" if is_stable else "changed",
+        "pass" if has_passed else "FAIL",
+    ]
+    print(f"| {' | '.join(cells)} |")
+    if options.verbose or not has_passed:
+        for name, load in (loads | {"burst": burst}).items():
+            print_timeline(name, load, origin)
+    return has_passed
+
+
+async def load_rows(client):
+    async with client:
+        await RequestGenerator(client, range(INITIAL_ROW_COUNT)).register_rows(INITIAL_ROW_COUNT)
+
+
+def measure_bottleneck(options, directory, cleanup):
+    run_shell(f"mount -t tmpfs none {directory}")  # Other programs' disk writes then don't count.
+    cleanup.callback(run_shell, f"umount --lazy {directory}")
+    if options.bottleneck == "disk":
+        image = directory / "image"
+        run_shell(f"truncate -s 6G {image} && mkfs.ext4 -q {image} && mkdir {directory}/mount")
+        run_shell(f"mount -o loop,discard {image} {(directory := directory / 'mount')}")
+    exchange = MixedExchange(options.python, directory, cleanup)
+    exchange.older_python = options.older_python
+    if not options.plain_http:
+        exchange.enable_https()
+    if options.bottleneck == "memory":
+        exchange.http_options += ["--max-memory", str(MAX_MEMORY_BYTES)]
+    if options.log_directory:
+        cleanup.callback(run_shell, f"cp {directory}/*.log {options.log_directory}")
+    exchange.bootstrap_ring(PEER_COUNT)
+    exchange.add_clients()
+    arguments = ADDRESSES, exchange.tokens["burst"], exchange.certificate_path
+    asyncio.run(load_rows(create_client(AsyncClient, *arguments)))
+    time.sleep(BASELINE_DURATION)  # For the range's dictionary, which changes each row's bytes.
+    worker_count = BURST_PROCESS_COUNT + len(PROBE_KINDS) + 1
+    with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool:
+        pool.submit(int).result()  # Forks the workers before any thread starts.
+        BOTTLENECKS[options.bottleneck](exchange)
+        exchange.take_peak_memory()
+        results = []
+        for name in options.kinds:
+            wait_until(
+                lambda: all(exchange.connect(h).get_status().ready for h in exchange.processes)
+            )
+            results.append(measure_case(exchange, pool, name, options))
+    return all(results)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("bottlenecks", nargs="+", choices=BOTTLENECKS)
+    parser.add_argument("--kinds", nargs="+", choices=KINDS, default=list(KINDS))
+    parser.add_argument("--python", default=sys.executable)
+    parser.add_argument("--older-python")
+    parser.add_argument("--plain-http", action="store_true", help="refusals then need cancelling")
+    parser.add_argument("--duration", type=float, default=15, help="seconds of overload")
+    parser.add_argument("--pause", type=float, default=3, help="seconds after the closed loop")
+    parser.add_argument("--steady-share", type=float, default=0.4, help="of the capacity")
+    parser.add_argument("--verbose", action="store_true", help="print every case's latencies")
+    parser.add_argument("--log-directory", type=Path, help="receives the peers' logs")
+    parser.add_argument("--bottleneck", help=argparse.SUPPRESS)  # Set inside the namespace.
+    options = parser.parse_args()
+    if options.bottleneck is None:
+        print(TABLE_HEADER, flush=True)
+        command = ["unshare", "--net", "--mount", sys.executable, "-u", *sys.argv, "--bottleneck"]
+        sys.exit(max([subprocess.run([*command, name]).returncode for name in options.bottlenecks]))
+    _, max_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptors, max_descriptors))
+    with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:
+        sys.exit(0 if measure_bottleneck(options, Path(directory), cleanup) else 1)
+
+
+if __name__ == "__main__":
+    main()
