@@ -216,7 +216,8 @@ class Compactor:
             self._replaced_bytes += table.finish_compaction(compaction)
 
     async def _run_job(self, job: Callable[[], Awaitable[None]]) -> None:
-        start_time = self._runtime.get_time()
+        start_time, budget = self._runtime.get_time(), self._runtime.memory_budget
+        budget.is_merging = True
         try:
             await job()
             if self._replaced_bytes >= MAX_REPLACED_BYTES:
@@ -231,7 +232,7 @@ class Compactor:
             self._is_paused = True
             raise
         finally:
-            self._is_running = False
+            self._is_running = budget.is_merging = False
         self.check_table()
 
     def _log_failure(self, error: Exception) -> None:

@@ -98,6 +98,14 @@ class Reservation:
             self._budget.resize_reservation(self, 0)
 
 
+def _divide_budget(total_bytes: int) -> tuple[int, int, int]:
+    """Return the limits for replication, for all requests, and for one request."""
+    total_bytes = min(max(total_bytes, MIN_BUDGET_BYTES), MAX_BUDGET_BYTES)
+    replication_bytes = int(REPLICATION_SHARE * total_bytes)
+    request_bytes = total_bytes - replication_bytes
+    return replication_bytes, request_bytes, int(MAX_REQUEST_SHARE * request_bytes)
+
+
 class MemoryBudget:
     def __init__(
         self, measure_available_memory: Callable[[], int], get_time: Callable[[], float]
@@ -106,6 +114,7 @@ class MemoryBudget:
         self.log_bytes = 0  # Of the log's entries in memory. Its driver sets it.
         self.captured_bytes = 0  # Of the writes that a handoff has yet to copy.
         self.range_reserve_bytes = 0  # For the range's largest merge.
+        self.is_merging = False  # A merge or an index build may be using that reserve.
         self.is_short = False  # The last measurement found the range's reserve in use.
         self.trim_heap: Callable[[], None] = lambda: None  # Returns freed memory to the kernel.
         self._measure_available_memory = measure_available_memory
@@ -117,6 +126,7 @@ class MemoryBudget:
         # Those whose client sets the pace, oldest first: the start time, and how to end it.
         self.transfers: dict[Reservation, tuple[float, Callable[[], None]]] = {}
         self._set_total_bytes(MAX_BUDGET_BYTES)
+        self._idle_request_bytes = self.max_request_bytes  # The maximum once a merge has ended.
 
     def get_retention_bytes(self) -> int:
         """Return how much of the applied log may stay in memory. The disk serves the rest."""
@@ -142,7 +152,11 @@ class MemoryBudget:
         self._free_bytes, self._peak_free_bytes = free_bytes, max(self._peak_free_bytes, free_bytes)
         self.is_short = free_bytes <= self.range_reserve_bytes + MIN_BUDGET_BYTES
         total_bytes = free_bytes - self.range_reserve_bytes - TRANSIENT_BYTES
-        self._set_total_bytes(min(max(total_bytes, MIN_BUDGET_BYTES), MAX_BUDGET_BYTES))
+        self._set_total_bytes(total_bytes)
+        merge_bytes = self.range_reserve_bytes if self.is_merging else 0
+        *_, max_bytes = _divide_budget(total_bytes + merge_bytes)
+        max_bytes = min(max_bytes, self._idle_request_bytes)
+        self._idle_request_bytes = max(max_bytes, self.max_request_bytes)
         return free_bytes
 
     def record_demand(self, byte_count: int) -> None:
@@ -153,12 +167,14 @@ class MemoryBudget:
     def resize_reservation(self, reservation: Reservation, counted_bytes: int) -> None:
         added_bytes, owner = counted_bytes - reservation.counted_bytes, reservation.owner
         if added_bytes > 0:
-            if counted_bytes > self.max_request_bytes:
+            if counted_bytes > self._idle_request_bytes:
                 raise MemoryLimitError(
-                    f"this request needs over {format_bytes(self.max_request_bytes)} of memory, "
+                    f"this request needs over {format_bytes(self._idle_request_bytes)} of memory, "
                     "which is the most that this peer gives to one; send fewer queries or "
                     "descriptors in one request, or ask for fewer results or fields"
                 )
+            if counted_bytes > self.max_request_bytes:
+                raise MemoryShortageError("a merge is using this peer's memory; retry later")
             if not self._has_capacity(self._owner_bytes.get(owner, 0) + added_bytes, added_bytes):
                 self._evict_transfers(reservation, added_bytes)
         reservation.counted_bytes = counted_bytes
@@ -170,9 +186,8 @@ class MemoryBudget:
         return self._measure_available_memory() + self.log_bytes + self.captured_bytes
 
     def _set_total_bytes(self, total_bytes: int) -> None:
-        self.replication_limit = int(REPLICATION_SHARE * total_bytes)
-        self.request_limit = total_bytes - self.replication_limit
-        self.max_request_bytes = int(MAX_REQUEST_SHARE * self.request_limit)
+        limits = _divide_budget(total_bytes)
+        self.replication_limit, self.request_limit, self.max_request_bytes = limits
 
     def _has_capacity(self, owner_bytes: int, added_bytes: int) -> bool:
         remaining_bytes = self.request_limit - self.request_bytes - added_bytes

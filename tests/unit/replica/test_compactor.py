@@ -15,6 +15,7 @@ from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.protocol.commands import Write
 from topicring.replica.compactor import FILTER_MEMORY, Compactor
+from topicring.runtime.memory_budget import MemoryBudget
 from topicring.storage.errors import CorruptDataError, DiskFullError
 from topicring.storage.files import MemoryFileStore
 
@@ -25,6 +26,8 @@ class FailingRuntime:
     def __init__(self, *errors):
         self.call_count = self.now = 0
         self.rng = random.Random(0)
+        self.memory_budget = MemoryBudget(lambda: 1 << 30, self.get_time)
+        self.merge_flags = []  # The budget's `is_merging` during each job.
         self._errors = list(errors)
 
     def get_time(self):
@@ -33,6 +36,7 @@ class FailingRuntime:
     async def run_in_worker(self, function):
         self.now += 1
         self.call_count += 1
+        self.merge_flags.append(self.memory_budget.is_merging)
         if self._errors:
             raise self._errors.pop()
         return function()
@@ -67,6 +71,8 @@ async def test_disk_error_postpones_a_merge(error, caplog):
         await run_tasks()
         assert (len(table._segments), table.row_count) == (segment_count, 8000)
     assert not handle_exception.called and caplog.text.count("postponed") == 1
+    assert runtime.merge_flags == [True] * 3
+    assert not runtime.memory_budget.is_merging
 
 
 async def test_next_merge_waits_until_a_checkpoint_has_freed_the_replaced_files():

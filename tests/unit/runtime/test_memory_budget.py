@@ -5,7 +5,6 @@ import random
 
 import pytest
 
-from tests.support.open_bugs import mark_open_bug
 from topicring.model.errors import OverloadedError, TooLargeError
 from topicring.runtime.memory_budget import (
     MAX_BUDGET_BYTES,
@@ -151,16 +150,18 @@ def test_old_transfer_is_evicted_only_if_that_makes_room():
         assert aborts == [transfer]
 
 
-@mark_open_bug("10.233: the budget subtracts the reserve although the merge is using it")
 def test_request_that_fits_is_not_too_large_during_a_merge():
     process, reserve_bytes = Process(500 * MEBIBYTE), 250 * MEBIBYTE
     process.budget.range_reserve_bytes = reserve_bytes
     process.budget.measure_free_bytes()
     process.reserve_bytes(100 * MEBIBYTE).release()
+    process.budget.is_merging = True
     process.allocate_bytes(reserve_bytes)
     process.budget.measure_free_bytes()
-    try:
-        with contextlib.suppress(OverloadedError):
-            process.reserve_bytes(100 * MEBIBYTE)
-    except TooLargeError:
-        pytest.fail("open bug")
+    with pytest.raises(OverloadedError):
+        process.reserve_bytes(100 * MEBIBYTE)
+    with pytest.raises(TooLargeError):
+        process.reserve_bytes(200 * MEBIBYTE)
+    process.budget.is_merging = False  # The memory stays in use, so the shortage is permanent.
+    with pytest.raises(TooLargeError):
+        process.reserve_bytes(100 * MEBIBYTE)
