@@ -42,6 +42,6 @@ Five peers on a shared machine, one run each. Peak resident size of the largest 
 ## What remains outside it
 
 - Frames that are being received: up to about 4 MiB for each range that one batch asks.
-- Entries that a slow disk has not synced: up to 64 MiB on a follower, and 256 MiB on a leader.
+- The entries in flight to a member whose disk is slow: up to 8 MiB ([10.234](bugs/bug-10.234-unsynced-entries-exceed-budget.md)).
 - Field indexes, the encoder, TLS buffers, and the first 16 KiB of each request. They shrink the budget once they are resident.
-- The replicas' own merges count twice while they run, as reserve and as resident memory. A request near the limit can then get 413, and succeed a few seconds later.
+- The replicas' own merges count twice while they run, as reserve and as resident memory. A request near the limit then gets 429.

@@ -4,7 +4,6 @@ import asyncio
 from unittest import mock
 
 from tests.support.memory_budgets import fix_budget
-from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.health_steps import get_key, get_voters, register_batch
 from tests.support.simulation.interface import Shaper
 from tests.support.simulation.limit_steps import set_available_memory
@@ -141,7 +140,6 @@ async def test_handoff_aborts_if_its_captured_writes_do_not_fit(controller):
     assert not leader.peer.get_status().handoff_count
 
 
-@mark_open_bug("10.234: a fixed limit bounds the unsynced entries, and not the budget")
 @define_script_test(5, **ROWS)
 async def test_follower_with_a_hanging_disk_keeps_its_log_within_the_budget(controller):
     leader, *_, follower = get_voters(controller)
@@ -153,4 +151,19 @@ async def test_follower_with_a_hanging_disk_keeps_its_log_within_the_budget(cont
         await asyncio.sleep(2.0)
         log_bytes = follower.peer.runtime.memory_budget.log_bytes
         follower.drive.resume_writes()
-    assert log_bytes < BUDGET_BYTES, "open bug"
+    assert log_bytes < BUDGET_BYTES
+
+
+@define_script_test(5, **ROWS)
+async def test_leader_with_a_hanging_disk_keeps_its_log_within_the_budget(controller):
+    leader, follower, *_ = get_voters(controller)
+    budget, log_sizes = leader.peer.runtime.memory_budget, []
+    with fix_budget(BUDGET_BYTES):
+        measure_budgets(controller)
+        leader.drive.hang_writes()
+        for _ in range(100):
+            assert await register_batch(controller, follower)
+            log_sizes.append(budget.log_bytes)
+        assert not leader.replica.log.is_leader
+        leader.drive.resume_writes()
+    assert max(log_sizes) < BUDGET_BYTES

@@ -2,7 +2,6 @@
 
 import asyncio
 
-from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.health_steps import get_voters, register_batch
 from tests.support.simulation.interface import Shaper
 from tests.support.simulation.script import define_script_test
@@ -17,7 +16,6 @@ async def measure_load(controller, batch_count):
     return controller.exchange.scheduler.now - start_time
 
 
-@mark_open_bug("10.236: a member keeps its lease while it takes 1 MiB a second")
 @define_script_test(5, request_rate=0.0, link_bytes_per_second=FAST_RATE)
 async def test_bulk_load_does_not_wait_for_one_slow_member(controller):
     await asyncio.sleep(10.0)
@@ -26,4 +24,4 @@ async def test_bulk_load_does_not_wait_for_one_slow_member(controller):
     with controller.degrade_interface(get_voters(controller)[-1].host, downlink=shaper):
         await measure_load(controller, 40)  # About 10 s, in which the leader can notice it.
         duration = await measure_load(controller, 5)
-    assert duration < 2 * usual_duration, "open bug"
+    assert duration < 2 * usual_duration

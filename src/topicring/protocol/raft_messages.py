@@ -6,6 +6,8 @@ from topicring.model.impairment import Impairment
 from topicring.model.ring import PeerInfo
 from topicring.protocol.raft_state import DiskTrust, Entry, Lineage, Position, WatermarkEvidence
 
+MAX_UNSYNCED_BYTES = 64 << 20  # Of a follower, also of one that reports no `spare_bytes`.
+
 
 class Grant(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Every entry that was committed before `request` was made is at or below `index`."""
@@ -101,6 +103,8 @@ class Status(_Message, frozen=True, tag=1):
     min_clock_offset: float | None = None  # The offset that would match the last append, if higher.
     has_readers: bool = False  # A read without a lease has recently needed the latest entries.
     read_busy_share: float = 0.0  # Seconds of costly reads in each second.
+    # The further unsynced entries that fit its memory budget, beyond `appended_index`.
+    spare_bytes: int = MAX_UNSYNCED_BYTES
 
 
 class VoteRequest(_Message, frozen=True, tag=2):

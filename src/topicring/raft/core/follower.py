@@ -39,6 +39,7 @@ class Follower:
         self._leader_offset: float | None = None  # Of its group clock, if that is ahead.
         self._rejection: Rejection | None = None
         self._reported_synced_index = 0
+        self._has_reported_backlog = False  # The leader sends no entries until the next status.
         self._awaited_index = 0
         self._short_sync_index = 0  # The last `sync_index` that a short append has set.
         self._read_configuration()
@@ -240,6 +241,7 @@ class Follower:
         if (
             now >= self.reply_deadline
             or (has_synced and self.sync_index != self._short_sync_index)
+            or (self._has_reported_backlog and self._reported_synced_index < synced_index)
             or (local.lease.is_read_request_due() and self.can_request_grant())
         ):
             self.send_status(now)
@@ -256,6 +258,9 @@ class Follower:
         is_requesting = self.can_request_grant() and not is_closing
         self._sequence += 1
         self._reported_synced_index = min(self._match_index, local.log.synced_index)
+        unsynced_bytes = local.log.count_bytes(self._reported_synced_index, self._match_index)
+        spare_bytes = max(local.max_unsynced_bytes - unsynced_bytes, 0)
+        self._has_reported_backlog = not spare_bytes
         status = Status(
             term=local.term,
             incarnation=local.incarnation,
@@ -282,6 +287,7 @@ class Follower:
             required_entry=self._build_required_entry(),
             min_clock_offset=self._leader_offset,
             has_readers=now < local.read_at + _READER_LIFETIME,
+            spare_bytes=spare_bytes,
         )
         self._rejection = None
         return status

@@ -12,14 +12,17 @@ by as much as it is farther from the leader than that majority.
 
 import math
 import statistics
+from collections import defaultdict
 
 from topicring.model.impairment import Impairment
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.progress import Progress
 from topicring.raft.core.tracker import GroupTracker
 
-# A member gets additional time for large entries.
+# A member gets additional time for large entries: what they take at this share of the median rate
+# of its region's followers, and at most what they take at MIN_BYTES_PER_SECOND.
 MIN_BYTES_PER_SECOND = 1 << 20
+_MIN_RATE_SHARE = 1 / 4
 _MAX_APPEND_TIME = 2.0
 _MAX_SYNC_TIME = 20.0  # A checkpoint may be ahead of the entries.
 _HUNG_WRITE_AGE = 10.0
@@ -33,6 +36,7 @@ class HealthEvaluator:
         self._majority_index = 0
         self._majority_time = now  # When a voter majority had synced `_majority_index`.
         self._allowances: dict[Progress, float] = {}  # For the members' distances.
+        self._min_rates: dict[str, float] = {}  # In bytes a second, by region.
 
     def get_impairment(self, progress: Progress, now: float) -> Impairment | None:
         """Return None if the member is healthy."""
@@ -57,7 +61,8 @@ class HealthEvaluator:
             return
         local = self._local
         missing_bytes = local.log.count_bytes(follower.appended_index, majority_index)
-        transfer_time = min(missing_bytes / MIN_BYTES_PER_SECOND, _MAX_APPEND_TIME)
+        min_rate = self._min_rates.get(follower.member.peer.region, MIN_BYTES_PER_SECOND)
+        transfer_time = min(missing_bytes / min_rate, _MAX_APPEND_TIME)
         start_time = max(self._majority_time, stream.due_time)
         start_time += transfer_time + local.get_delay_allowance(now)
         allowance = self._allowances.get(follower, follower.monitor.distance)
@@ -77,6 +82,7 @@ class HealthEvaluator:
         tracker.own.monitor.write_age = local.observe_write_age(now)
         members = [tracker.own, *tracker.followers.values()]
         self._update_allowances()
+        self._update_min_rates()
         faults = {}
         for progress in members:
             self._monitor_sync(progress, now)
@@ -110,6 +116,16 @@ class HealthEvaluator:
         self._allowances = {
             follower: max(0.0, distance - majority_distance)
             for follower, distance in distances.items()
+        }
+
+    def _update_min_rates(self) -> None:
+        """Only a region's members are comparable, since distance also lowers the rate of TCP."""
+        rates = defaultdict(list)
+        for follower in self._tracker.active.values():
+            rates[follower.member.peer.region].append(follower.monitor.delivery_rate)
+        self._min_rates = {
+            region: max(_MIN_RATE_SHARE * statistics.median_low(values), MIN_BYTES_PER_SECOND)
+            for region, values in rates.items()
         }
 
     def _get_distance(self, follower: Progress) -> float:

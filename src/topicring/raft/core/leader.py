@@ -28,8 +28,6 @@ from topicring.raft.core.standby import StandbySchedule
 from topicring.raft.core.syncs import SyncSelector
 from topicring.raft.core.tracker import GroupTracker
 
-# The followers can commit without the leader's disk, but its unsynced entries stay in memory.
-_MAX_SYNC_LAG_BYTES = 256 << 20
 _MAX_ROUTINE_BYTES = 64 << 10
 # How often members are asked for their clocks while a commit waits for a deadline to pass.
 _READING_INTERVAL = 0.1
@@ -506,6 +504,8 @@ class Leader:
         if majority_index <= self._local.log.commit_index:
             return majority_index
         self.health.record_majority(majority_index, now)
+        if self._has_sync_backlog():  # Every proposer bounds its uncommitted bytes.
+            return self._local.log.commit_index
         majority_index = self._limit_commit_by_copies(majority_index)
         index = rules.limit_commit_by_leases(majority_index, followers, now)
         if index < majority_index:
@@ -563,10 +563,13 @@ class Leader:
         self._voter_time_offset = self._local.voter_time - now
         self._local.trim_index = self.tracker.compute_trim_index(now)
         self.must_step_down |= not self.tracker.has_reachable_majority(now)
+        is_disk_stalled = self.tracker.own.monitor.write_age > self._local.timing.max_sync_lag
+        self.must_step_down |= is_disk_stalled and self._has_sync_backlog()
+
+    def _has_sync_backlog(self) -> bool:
+        """The followers can commit without the leader's disk, but its entries stay in memory."""
         log = self._local.log
-        self.must_step_down |= (
-            log.count_bytes(log.synced_index, log.commit_index) > _MAX_SYNC_LAG_BYTES
-        )
+        return log.count_bytes(log.synced_index, log.commit_index) > self._local.max_unsynced_bytes
 
     def _expedite_notifications(self) -> None:
         self._notifications.stop_deferring(self._local.log.last_index)

@@ -22,6 +22,7 @@ CONFIRMATION_LIFETIME = 45.0
 _ALLOWANCE_HALF_LIFE = 5.0
 _MAX_ALLOWANCE = 2.0
 _MIN_DELAY = 0.005
+_MIN_UNSYNCED_BYTES = 4 << 20  # Above the bytes for which a member defers its sync.
 
 # The receiver, the message, and whether it takes the bulk connection, to delay no heartbeat.
 OutgoingMessage = tuple[MemberId, Message, bool]
@@ -114,6 +115,11 @@ class LocalState:
     @property
     def promised_position(self) -> Position:
         return rules.get_promised_position(self.log.last_position, self.discarded_position)
+
+    @property
+    def max_unsynced_bytes(self) -> int:
+        """The entries that may wait in memory for this member's disk."""
+        return max(self.retention_bytes, _MIN_UNSYNCED_BYTES)
 
     @property
     def is_hard_state_synced(self) -> bool:

@@ -33,6 +33,7 @@ class ProgressMonitor:
         self.append_index = initial_index  # The index that is being timed, or 0.
         self.reported_impairment: Impairment | None = None
         self.is_lagging = False
+        self.delivery_rate = 0.0  # Bytes a second, of the last large append that was timed.
         self.write_age = 0.0
         self.impairment: Impairment | None = None
         self.impaired_since = math.inf

@@ -6,7 +6,7 @@ from collections import deque
 import msgspec
 
 from topicring.model.ring import Member
-from topicring.protocol.raft_messages import Ack, Grant, Status
+from topicring.protocol.raft_messages import MAX_UNSYNCED_BYTES, Ack, Grant, Status
 from topicring.raft.core.monitor import ProgressMonitor
 from topicring.raft.core.window import INITIAL_WINDOW_BYTES, SendWindow
 
@@ -79,8 +79,8 @@ class Progress:
         "incarnation", "incarnation_round", "is_closed", "is_deferred", "is_standby", "is_urgent",
         "last_request", "lease", "leased_request", "max_clock_offset", "member", "min_clock_offset",
         "monitor", "needs_heartbeat", "pending_requests", "read_busy_share", "read_rate", "round",
-        "selected_index", "sequence", "standby_deadline", "stream", "sync_index", "synced_at",
-        "synced_index", "window",
+        "selected_index", "sequence", "spare_bytes", "standby_deadline", "stream", "sync_index",
+        "synced_at", "synced_index", "window",
     )  # fmt: skip
 
     def __init__(self, member: Member, next_index: int, lease: LeaseBound, now: float) -> None:
@@ -96,6 +96,7 @@ class Progress:
 
         self.stream = AppendStream(next_index, next_index - 1)
         self.window = SendWindow(_SEND_QUEUE_DURATION, INITIAL_WINDOW_BYTES)
+        self.spare_bytes = MAX_UNSYNCED_BYTES
         self.sync_index = next_index  # It is asked to sync up to this index at once.
         self.selected_index = 0  # The last entry that had no use for its append without its sync.
         self.needs_heartbeat = True
@@ -144,7 +145,9 @@ class Progress:
                 stream.next_index = index + 1
             if 0 < stream.timed_index <= index:
                 byte_count, stream.timed_index = stream.timed_bytes, 0
-                self.window.record_delivery(byte_count, byte_count, now - stream.timed_since)
+                latency = now - stream.timed_since
+                self.window.record_delivery(byte_count, byte_count, latency)
+                self.monitor.delivery_rate = byte_count / latency if latency > 0 else 0.0
 
     def record_status(self, status: Status, now: float) -> None:
         """Record the fields that an `Ack` lacks."""
@@ -152,7 +155,7 @@ class Progress:
             self.monitor.record_round_trip(now - self.heartbeat_time, now)
         self.round = status.round
         self.is_urgent = status.is_urgent
-        self.has_readers = status.has_readers
+        self.has_readers, self.spare_bytes = status.has_readers, status.spare_bytes
         self.read_rate, self.read_busy_share = status.read_rate, status.read_busy_share
         self.monitor.reported_impairment = status.reported_impairment
         self.monitor.is_lagging = status.is_lagging

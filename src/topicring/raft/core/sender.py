@@ -7,7 +7,7 @@ member that has missed an entry rejects it, and the stream is rewound.
 import msgspec
 
 from topicring.model.ring import MemberId
-from topicring.protocol.raft_messages import Append, ShortAppend, Status
+from topicring.protocol.raft_messages import MAX_UNSYNCED_BYTES, Append, ShortAppend, Status
 from topicring.protocol.raft_state import Entry
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.progress import Progress
@@ -17,7 +17,6 @@ _MIN_BULK_BYTES = 64 << 10
 _MAX_BULK_BYTES_PER_CALL = 512 << 10
 _MEMBER_WINDOW_BYTES = 8 << 20
 _GROUP_WINDOW_BYTES = 96 << 20
-_MAX_UNSYNCED_BYTES = 64 << 20  # Bounds the memory of a member whose disk is slow.
 
 
 class _Batch(msgspec.Struct, frozen=True, gc=False):
@@ -128,14 +127,14 @@ class AppendSender:
         log = self._local.log
         if not log.base_index < follower.stream.next_index <= log.last_index:
             return False
-        window_bytes = min(self._window_bytes, follower.window.max_bytes)
+        window_bytes = min(self._window_bytes, follower.window.max_bytes, follower.spare_bytes)
         if log.count_bytes(follower.synced_index, log.last_index) < window_bytes:
             return True
         in_flight_bytes = log.count_bytes(
             follower.stream.window_index, follower.stream.next_index - 1
         )
         unsynced_bytes = log.count_bytes(follower.synced_index, follower.appended_index)
-        return in_flight_bytes < window_bytes and unsynced_bytes < _MAX_UNSYNCED_BYTES
+        return in_flight_bytes < window_bytes and unsynced_bytes < MAX_UNSYNCED_BYTES
 
     def _get_batch(self, previous_index: int) -> _Batch:
         """Reuse the last batch within a round: the log does not grow between its appends."""

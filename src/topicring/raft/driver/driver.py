@@ -418,8 +418,9 @@ class Driver:
         applier.apply_batch()
         if applier.applied_index < log.commit_index:
             self._schedule_flush()
-        if log.base_index < self._local.trim_index or log.byte_count > _FOLLOWER_RETENTION_BYTES:
-            floor = 0 if self._node.leader else log.find_suffix(_FOLLOWER_RETENTION_BYTES)
+        retention_bytes = min(self._local.retention_bytes, _FOLLOWER_RETENTION_BYTES)
+        if log.base_index < self._local.trim_index or log.byte_count > retention_bytes:
+            floor = 0 if self._node.leader else log.find_suffix(retention_bytes)
             log.trim(min(max(self._local.trim_index, floor), applier.applied_index))
         budget = self._runtime.memory_budget
         budget.log_bytes, self._local.retention_bytes = log.byte_count, budget.get_retention_bytes()

@@ -147,9 +147,13 @@ def test_timing_rejects_a_heartbeat_interval_above_a_timeout():
 def test_leader_with_a_hung_disk_steps_down_before_its_memory_grows_without_bound():
     group = Group().start()
     group[1].sync_delay = 1000.0
-    command = bytes(1 << 20)
-    for _ in range(260):
+    command, local = bytes(1 << 20), group[1].local
+    while local.log.count_bytes(0, local.log.commit_index) <= local.max_unsynced_bytes:
         group.commit_write(command)
+    commit_index = local.log.commit_index
+    group[1].propose(command)
+    group.run_for(1.0)
+    assert local.log.commit_index == commit_index
     group.run_until(lambda: group.leader not in (None, group[1]))
 
 
