@@ -118,7 +118,7 @@ class DiskFile:
     def sync(self) -> None:
         if not self.is_synced:
             try:
-                self.handle.sync()
+                self._sync_content()
             except OSError:
                 self.has_failed_sync = True
                 raise
@@ -143,8 +143,12 @@ class DiskFile:
         self.handle.write_at(self._byte_count, block)
         self._byte_count = end
         if end - self._synced_count >= MAX_UNSYNCED_BYTES:
-            self.handle.sync()
-            self._synced_count = end
+            self._sync_content()
+
+    def _sync_content(self) -> None:
+        self.handle.write_back(self._synced_count, self._byte_count - self._synced_count)
+        self.handle.sync()
+        self._synced_count = self._byte_count
 
     def _classify_error(self, error: OSError) -> Exception:
         if error.errno == errno.EIO:

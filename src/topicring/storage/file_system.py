@@ -48,6 +48,12 @@ class OpenFile(Protocol):
 
     def truncate(self, byte_count: int) -> None: ...
 
+    def write_back(self, offset: int, byte_count: int) -> None:
+        """Before a large `sync`: write these bytes in pieces, between which other syncs can pass.
+
+        It makes nothing durable. A failure counts as that of the sync, which may not report it.
+        """
+
     def sync(self) -> None:
         """Make the content and the size durable. After a failure, a repeat proves nothing."""
 

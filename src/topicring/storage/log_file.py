@@ -127,6 +127,7 @@ class LogFile:
             self.add_entries(hard_state, [entry for entry in entries if entry.index > point_index])
 
     def sync(self) -> None:
+        self.handle.write_back(self._synced_length, self.length - self._synced_length)
         self.handle.sync()
         self._synced_length = self.length
 
@@ -180,7 +181,7 @@ class LogFile:
             self.file_bytes = offset + len(data)
         self.handle.write_at(offset, data)
         self.handle.sync()
-        self.length = end
+        self.length = self._synced_length = end
         self._record_append(offset, hard_state, entries)
 
     def count_entry_bytes(self, first_index: int) -> int:

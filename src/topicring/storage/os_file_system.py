@@ -3,7 +3,9 @@
 # Each method is one system call on a path that is already a string.
 # ruff: noqa: PTH102, PTH105, PTH106, PTH108, PTH116, PTH208
 
+import ctypes
 import errno
+import functools
 import logging
 import os
 import shutil
@@ -21,6 +23,17 @@ T = TypeVar("T")
 _DESCRIPTOR_RETRY_DELAY = 0.05
 # A Python that was built for a glibc before 2.26, as conda-forge's is, has no `preadv2`.
 _HAS_NONBLOCKING_READS = hasattr(os, "RWF_NOWAIT")
+# A sync of the log waits for one such piece of each peer that shares the device.
+WRITE_BACK_BYTES = 256 << 10
+_WRITE_AND_WAIT = 7  # SYNC_FILE_RANGE_WAIT_BEFORE | _WRITE | _WAIT_AFTER
+_UNSUPPORTED_ERRORS = errno.ENOSYS, errno.EINVAL, errno.EOPNOTSUPP, errno.EPERM  # In sandboxes.
+
+
+@functools.cache
+def _load_sync_file_range() -> Callable[[int, int, int, int], int]:
+    function = ctypes.CDLL(None, use_errno=True).sync_file_range
+    function.argtypes = ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint
+    return function
 
 
 class OsFile:
@@ -79,6 +92,13 @@ class OsFile:
 
     def truncate(self, byte_count: int) -> None:
         os.ftruncate(self._descriptor, byte_count)
+
+    def write_back(self, offset: int, byte_count: int) -> None:
+        for start in range(offset, offset + byte_count, WRITE_BACK_BYTES):
+            if _load_sync_file_range()(self._descriptor, start, WRITE_BACK_BYTES, _WRITE_AND_WAIT):
+                if (code := ctypes.get_errno()) in _UNSUPPORTED_ERRORS:
+                    return
+                raise OSError(code, os.strerror(code))
 
     def sync(self) -> None:
         os.fdatasync(self._descriptor)

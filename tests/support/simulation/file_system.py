@@ -122,6 +122,9 @@ class SimulatedFile:
     def prefetch(self, offset, byte_count):
         pass
 
+    def write_back(self, offset, byte_count):
+        pass
+
     def drop_cache(self, offset, byte_count):
         if self.inode.unwritten:
             self._file_system.version += 1
