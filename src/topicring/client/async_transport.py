@@ -29,6 +29,43 @@ from topicring.runtime.proxies import Proxy, ProxyError, ProxySettings
 
 # Further requests wait for a connection. For each peer, so that a silent one cannot block failover.
 MAX_CONNECTIONS_PER_PEER = 256
+# A handshake costs a peer more than a request. Without this limit, a burst would open connections
+# until they time out, and then open them again, instead of reusing the first ones.
+MAX_OPENING_CONNECTIONS_PER_PEER = 16
+
+
+class _PeerSlots:
+    def __init__(self) -> None:
+        self.connections = asyncio.Semaphore(MAX_CONNECTIONS_PER_PEER)
+        self.openings = asyncio.Semaphore(MAX_OPENING_CONNECTIONS_PER_PEER)
+
+
+class _Attempt:
+    """One request's slots. It holds that of an opening until it has a new or an idle connection."""
+
+    def __init__(self, slots: _PeerSlots) -> None:
+        self.is_sent = False  # Whether the request got a connection.
+        self._slots = slots
+        self._acquired: list[asyncio.Semaphore] = []
+
+    async def acquire_slots(self, timeout: float) -> bool:
+        """Return whether it had to wait, or raise TimeoutError."""
+        semaphores = self._slots.connections, self._slots.openings
+        must_wait = any(semaphore.locked() for semaphore in semaphores)
+        async with asyncio.timeout(timeout if must_wait else None):
+            for semaphore in semaphores:
+                await semaphore.acquire()
+                self._acquired.append(semaphore)
+        return must_wait
+
+    def mark_as_sent(self) -> None:
+        if not self.is_sent:
+            self.is_sent = True
+            self._acquired.pop().release()
+
+    def release_slots(self) -> None:
+        while self._acquired:
+            self._acquired.pop().release()
 
 
 class AsyncTransport:
@@ -38,9 +75,7 @@ class AsyncTransport:
         # Created on first use, because it needs the running event loop.
         self._session: aiohttp.ClientSession | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._slots: defaultdict[str, asyncio.Semaphore] = defaultdict(  # By URL.
-            lambda: asyncio.Semaphore(MAX_CONNECTIONS_PER_PEER)
-        )
+        self._slots: defaultdict[str, _PeerSlots] = defaultdict(_PeerSlots)  # By URL.
 
     def __reduce__(self) -> tuple[object, ...]:
         check_picklable(self._ssl_context)
@@ -49,24 +84,22 @@ class AsyncTransport:
     async def send_request(self, request: HttpRequest) -> Reply:
         session = self._open_session()
         while True:
-            url, slots = request.url, self._slots[request.url]
-            must_wait = slots.locked()
+            url, attempt = request.url, _Attempt(self._slots[request.url])
             try:
-                async with asyncio.timeout(request.queue_timeout if must_wait else None):
-                    await slots.acquire()
-            except TimeoutError:
-                message = f"this client's {MAX_CONNECTIONS_PER_PEER} connections stayed in use"
-                return TransportFailure(TimeoutError(message), may_have_arrived=False)
-            try:
+                has_waited = await attempt.acquire_slots(request.queue_timeout)
                 if session.closed:
                     return TransportFailure(OSError("the client is closed"), may_have_arrived=False)
-                request = request.rebuild() if must_wait else request
+                request = request.rebuild() if has_waited else request
                 if request.url == url:
-                    return await _exchange_messages(session, request, self._proxies.find_proxy(url))
+                    proxy = self._proxies.find_proxy(url)
+                    return await _exchange_messages(session, request, proxy, attempt)
+            except TimeoutError:
+                message = f"this client's connections stayed in use, or {url} is slow to accept one"
+                return TransportFailure(TimeoutError(message), may_have_arrived=False)
             except ProxyError as error:
                 return TransportFailure(error, may_have_arrived=False)
             finally:
-                slots.release()
+                attempt.release_slots()
 
     async def close(self) -> None:
         if self._session is not None:
@@ -96,13 +129,13 @@ class AsyncTransport:
 
 
 async def _exchange_messages(
-    session: aiohttp.ClientSession, request: HttpRequest, proxy: Proxy | None
+    session: aiohttp.ClientSession, request: HttpRequest, proxy: Proxy | None, attempt: _Attempt
 ) -> Reply:
     # Half, so that a request that was slow to connect still has time for its reply.
     timeout = aiohttp.ClientTimeout(
         connect=request.timeout / 2, sock_connect=CONNECT_TIMEOUT, ceil_threshold=math.inf
     )
-    attempt, headers = _Attempt(), request.headers
+    headers = request.headers
     forwarding_proxy = proxy if proxy and urlsplit(request.url).scheme == "http" else None
     if forwarding_proxy:
         headers = headers | forwarding_proxy.build_forwarding_headers()
@@ -149,12 +182,8 @@ class _Response(aiohttp.ClientResponse):
         return self
 
 
-class _Attempt:
-    is_sent = False  # Whether the request got a connection.
-
-
 async def _mark_as_sent(_: aiohttp.ClientSession, context: SimpleNamespace, __: object) -> None:
-    context.trace_request_ctx.is_sent = True
+    context.trace_request_ctx.mark_as_sent()
 
 
 async def _send_once(

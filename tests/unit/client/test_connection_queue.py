@@ -3,7 +3,9 @@
 import asyncio
 import socket
 import threading
+from unittest import mock
 
+import aiohttp
 import pytest
 
 import topicring
@@ -93,3 +95,31 @@ async def test_close_ends_calls_that_have_sent_no_request_yet(server):
         assert isinstance(single_error, topicring.UnavailableError)
         assert list(bulk_error.refused) == [0, 1]
         assert {descriptor.source async for descriptor in client.list_descriptors()} <= {"a"}
+
+
+async def test_burst_opens_few_connections_at_a_time():
+    writers, limit = [], async_transport.MAX_OPENING_CONNECTIONS_PER_PEER
+    has_all_openings = asyncio.Event()
+
+    def ignore_handshake(_, writer):
+        writers.append(writer)
+        if len(writers) == limit:
+            has_all_openings.set()
+
+    with (
+        mock.patch.multiple(async_transport, MAX_CONNECTIONS_PER_PEER=256, CONNECT_TIMEOUT=600),
+        mock.patch.object(aiohttp.TCPConnector, "connect", autospec=True) as connect,
+    ):
+        connect.side_effect = aiohttp.BaseConnector.connect
+        async with await asyncio.start_server(ignore_handshake, "127.0.0.1", 0) as silent:
+            url = f"https://127.0.0.1:{silent.sockets[0].getsockname()[1]}"
+            async with AsyncClient(url, timeout=600) as client:
+                tasks = [asyncio.create_task(client.get_status()) for _ in range(100)]
+                await has_all_openings.wait()
+                opening_count = connect.call_count
+                for task in tasks:
+                    task.cancel()
+                await asyncio.wait(tasks)
+            for writer in writers:
+                writer.close()
+    assert opening_count == limit

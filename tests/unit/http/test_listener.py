@@ -13,7 +13,11 @@ import uvloop
 from tests.support.client.fixtures import write_self_signed_certificate
 from tests.support.fake_peer import FakePeer, serve_peer
 from tests.support.tls_handshake import create_anonymous_context
-from topicring.server.http.listener import MAX_ACCEPTS_PER_ITERATION, Listener
+from topicring.server.http.listener import (
+    MAX_ACCEPTS_PER_ITERATION,
+    MAX_HANDSHAKES_PER_ITERATION,
+    Listener,
+)
 from topicring.server.http.server import HttpServer
 from topicring.server.http.tcp_state import has_client_closed
 from topicring.server.tls_contexts import HttpsContext
@@ -56,6 +60,51 @@ def test_accepts_per_iteration_are_limited_without_tls():
 
     with contextlib.ExitStack() as stack:
         assert uvloop.run(accept_burst(stack)) == MAX_ACCEPTS_PER_ITERATION
+
+
+def count_handshakes(tmp_path, client_count, closed_count):
+    """Send all hellos at once. Return the handshakes that begin in each loop iteration."""
+    write_self_signed_certificate(path := tmp_path / "localhost.pem")
+    context, counts = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), [0]
+    context.load_cert_chain(path)
+
+    def record_handshake(*_):
+        counts[-1] += 1
+
+    context.sni_callback = record_handshake
+    tls = create_anonymous_context().wrap_bio(ssl.MemoryBIO(), output := ssl.MemoryBIO())
+    with pytest.raises(ssl.SSLWantReadError):
+        tls.do_handshake()
+    hello = output.read()
+
+    async def send_hellos(stack):
+        listener = Listener(asyncio.Protocol, context)
+        address = "127.0.0.1", await listener.start("127.0.0.1", 0)
+        clients = [socket.create_connection(address, 60) for _ in range(client_count)]
+        while len(listener._opening) < client_count:
+            await asyncio.sleep(0)
+        for client in clients:
+            stack.enter_context(client).sendall(hello)
+        for client in clients[:closed_count]:
+            client.close()
+        while sum(counts) < client_count - closed_count:
+            counts.append(0)
+            await asyncio.sleep(0)
+        await listener.close()
+
+    with contextlib.ExitStack() as stack:
+        uvloop.run(send_hellos(stack))
+    return counts
+
+
+def test_handshakes_per_iteration_are_limited(tmp_path):
+    counts = count_handshakes(tmp_path, client_count=200, closed_count=0)
+    assert sum(counts) == 200
+    assert max(counts) <= 2 * MAX_HANDSHAKES_PER_ITERATION
+
+
+def test_closed_connection_costs_no_handshake(tmp_path):
+    assert sum(count_handshakes(tmp_path, client_count=50, closed_count=40)) == 10
 
 
 def test_burst_of_https_uploads_is_served_beside_failed_handshakes(

@@ -13,14 +13,17 @@ from ssl import SSLContext
 
 from topicring.runtime.tasks import TaskSet
 from topicring.server.http.connections import STALL_TIMEOUT
+from topicring.server.http.tcp_state import is_established
 from topicring.server.http.tls import TlsTransport
 from topicring.transport.shared_port import PassedListener
 from topicring.transport.sockets import bind_sockets, limit_connection_count
 
 # A connection that overflows the backlog waits a second for its retransmission.
 LISTEN_BACKLOG = 4096
-# Bounds the TLS handshakes of one iteration, and paces a client that reconnects for each request.
+# Paces a client that reconnects for each request.
 MAX_ACCEPTS_PER_ITERATION = 64
+# Each takes about 1 ms. Connections that were accepted apart can still send their hellos together.
+MAX_HANDSHAKES_PER_ITERATION = 16
 # Accepted, but not yet known to the protocol factory, which limits the other connections.
 MAX_OPENING_CONNECTIONS = 2048
 OPENING_DESCRIPTOR_SHARE = 1 / 8
@@ -38,6 +41,7 @@ class Listener:
         self._max_opening_count = limit_connection_count(
             MAX_OPENING_CONNECTIONS, OPENING_DESCRIPTOR_SHARE
         )
+        self._handshake_slots = asyncio.Semaphore(MAX_HANDSHAKES_PER_ITERATION)
         self._tasks = TaskSet(is_critical=False)
 
     def accept_passed_connections(self, listener: PassedListener) -> None:
@@ -96,10 +100,29 @@ class Listener:
             if self._ssl_context is None:
                 loop = asyncio.get_running_loop()
                 await loop.connect_accepted_socket(self._create_protocol, accepted)
-            else:
+            elif await self._wait_for_handshake_slot(accepted):
                 transport = TlsTransport(self._ssl_context, self._create_protocol)
                 await transport.run_handshake(accepted, STALL_TIMEOUT)
         except OSError:
             pass  # The client disconnected, or the TLS handshake timed out.
         finally:
             del self._opening[accepted]
+
+    async def _wait_for_handshake_slot(self, accepted: socket.socket) -> bool:
+        """Wait for the client's hello, and then for a slot. Close `accepted`, or return True."""
+        loop, is_readable, is_open = asyncio.get_running_loop(), asyncio.Event(), False
+        loop.add_reader(accepted, is_readable.set)
+        try:
+            try:
+                async with asyncio.timeout(STALL_TIMEOUT):
+                    await is_readable.wait()
+            finally:
+                loop.remove_reader(accepted)
+            async with self._handshake_slots:
+                if is_established(accepted):  # A client that has timed out costs no handshake.
+                    await asyncio.sleep(0)  # Holds the slot for this iteration.
+                    is_open = True
+        finally:
+            if not is_open:
+                accepted.close()
+        return is_open

@@ -85,6 +85,12 @@ def has_client_closed(transport: asyncio.Transport) -> bool:
     return _read_tcp_info(transport)[0] != _TCP_ESTABLISHED
 
 
+def is_established(client: socket.socket) -> bool:
+    """Return False once the client has closed a socket that has no transport yet."""
+    state = client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0]
+    return state == _TCP_ESTABLISHED
+
+
 def measure_receive_age(transport: asyncio.Transport) -> float:
     """Return the seconds since the last byte from the client reached this host."""
     return _read_tcp_info(transport)[1] / 1000
