@@ -1,7 +1,7 @@
 # 10.88: under congestion, a waiting write is refused after 37 s of its 60 s
 
 - **Found by** reading the fix of [10.85](bug-10.85-window-starves-batches.md), and shown on a virtual clock. A burst of concurrent calls that congests a range, and needs 45 s, has its last calls refused unsent. A client of 0.6.0 keeps trying until 58 s.
-- **Not seen** on real peers on loopback, where 300 concurrent calls of 5,000 rows took 48 s, and all succeeded.
-- **Cause.** A call that has sent nothing keeps 23 s for an attempt and a retry.
-- **Open.** Under a lasting overload, every call starts at the end of its wait, so a smaller reserve would probably turn refusals into unknown outcomes. That was not measured. A larger `timeout` lengthens the wait.
-- **Test.** `test_burst_that_fits_its_timeout_is_saved`, expected to fail for 45 s.
+- **Cause.** A call that had sent nothing kept 8 s for an attempt, and always 15 s for a retry.
+- **Fix.** The retry gets twice the duration of the client's last attempt, and at most those 15 s. So a call waits for up to 52 s while attempts are fast, and for 37 s only while they take over 7 s.
+- **Rejected.** Serving the newest call first would need no reserve, but starves some callers of a closed loop. A duration for each URL failed the test: an unused URL has none.
+- **Test.** `test_burst_that_fits_its_timeout_is_saved`.

@@ -83,6 +83,7 @@ class UploadQueue:
 
     def __init__(self) -> None:
         self._lock = threading.RLock()  # The garbage collector may end an abandoned wait.
+        self.attempt_duration = math.inf  # Of the last one that was saved, or got no response.
         self._sequence = itertools.count()
         self._entries: list[tuple[bool, int]] = []  # Sorted.
 

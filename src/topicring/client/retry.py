@@ -14,6 +14,7 @@ from topicring.client.claims import decode_claims
 from topicring.client.effects import HttpRequest, HttpResponse, Procedure, Reply, TransportFailure
 from topicring.client.pacing import BatchSizer, UploadQueue, UploadWindow
 from topicring.client.peers import PeerSelector, is_confidential, normalize_url
+from topicring.client.read_retries import ReadRetryLimiter
 from topicring.client.refusals import decode_error, is_state_dependent, may_have_accepted_token
 from topicring.model.api import (
     DEFAULT_READ_TIMEOUT,
@@ -120,6 +121,7 @@ class Session:
         # By process id, since a forked child has none of its parent's requests, and by `is_bulk`.
         self._upload_queues: dict[tuple[int, bool], UploadQueue] = {}
         self._upload_windows: dict[tuple[int, bool, str], UploadWindow] = {}  # And by URL.
+        self._read_limiters: dict[int, ReadRetryLimiter] = {}
         # Has no state, so forked processes never share idempotency keys.
         self.rng = random.SystemRandom()
         self.has_reached_peer = False
@@ -155,6 +157,9 @@ class Session:
     def get_upload_window(self, url: str, is_bulk: bool) -> UploadWindow:
         key = os.getpid(), is_bulk, url
         return self._upload_windows.get(key) or self._upload_windows.setdefault(key, UploadWindow())
+
+    def get_read_limiter(self) -> ReadRetryLimiter:
+        return self._read_limiters.setdefault(os.getpid(), ReadRetryLimiter())
 
     def get_publisher(self) -> str:
         self.check_write_access()
@@ -227,7 +232,8 @@ class RequestAttempts:
         self._min_attempt_timeout = self._attempt_timeout / 10
         self._min_congested_timeout = min(self._attempt_timeout, timeout / 2) / 2
         self._last_upload: tuple[UploadWindow, int, float] | None = None  # Its bytes and start.
-        self._retry_reserve = timeout / ATTEMPTS_PER_DEADLINE  # To resolve an unknown outcome.
+        self._max_retry_reserve = timeout / ATTEMPTS_PER_DEADLINE
+        self._read_limiter: ReadRetryLimiter | None = None  # Set once a read has got a 429.
         self._has_turn = False  # `wait_for_turn` has chosen the URL of the next attempt.
         self._url = self._urls[0]  # Of the last attempt.
         self._failure_count = 0
@@ -295,6 +301,19 @@ class RequestAttempts:
 
         A callable `body` is called just before each attempt.
         """
+        try:
+            return (yield from self._repeat_request(method, target, body, response_type))
+        finally:
+            if self._read_limiter is not None:
+                self._read_limiter.release_call(self)
+
+    def _repeat_request(
+        self,
+        method: str,
+        target: str,
+        body: bytes | Callable[[], bytes] | None,
+        response_type: type[T],
+    ) -> Procedure[T]:
         session = self._session
         failure: TopicringError | None = None
         while True:
@@ -323,6 +342,11 @@ class RequestAttempts:
             self.is_rate_limited = failure.reason == ErrorReason.WRITE_RATE
             if isinstance(failure, OutcomeUnknownError):
                 self.unknown_outcome = failure
+            elif isinstance(failure, OverloadedError) and not self._is_write:
+                self._read_limiter = session.get_read_limiter()
+                if not self._read_limiter.try_admit_retry(self, session.clock()):
+                    self.avoid_peer()
+                    raise failure
             elif isinstance(failure, OverloadedError) and not self.is_rate_limited:
                 self.record_overload(1.0)
             if is_retryable(failure) or self._url in self._foreign_urls:
@@ -330,6 +354,8 @@ class RequestAttempts:
                 has_peer_url = not self._foreign_urls.issuperset(self._urls)
                 if has_peer_url and (yield from self.wait_for_retry()):
                     continue
+                if self._read_limiter is not None:
+                    self._read_limiter.record_failure(session.clock())
             raise merge_errors(self.unknown_outcome, failure)
 
     def record_overload(self, refused_share: float) -> None:
@@ -343,11 +369,11 @@ class RequestAttempts:
         session = self._session
         now = start_time = session.clock()
         self._url = session.selector.choose_url(self._urls, now, should_rotate=self._is_bulk)
-        retry_time = 0.0 if is_urgent else self._retry_reserve
         with session.get_upload_queue(self._is_bulk).enqueue_write(is_urgent) as get_index:
             while not self._get_window().is_open(now, index := get_index(), now > start_time):
                 delay = max(WINDOW_POLL_INTERVAL * index, MIN_WINDOW_POLL_INTERVAL)
                 delay = min(delay, MAX_BACKOFF) * session.rng.uniform(0.5, 1.5)
+                retry_time = 0.0 if is_urgent else self._estimate_retry_time()
                 if not self.has_time_for_attempt(delay + retry_time, is_congested=True):
                     return False
                 yield delay
@@ -356,6 +382,11 @@ class RequestAttempts:
                     return False
                 self._url = session.selector.choose_url(self._urls, now, should_rotate=True)
         return True
+
+    def _estimate_retry_time(self) -> float:
+        """Return the time that a first attempt leaves, to resolve an unknown outcome."""
+        queue = self._session.get_upload_queue(self._is_bulk)
+        return min(2 * queue.attempt_duration, self._max_retry_reserve)
 
     def _get_window(self) -> UploadWindow:
         return self._session.get_upload_window(self._url, self._is_bulk)
@@ -372,7 +403,9 @@ class RequestAttempts:
             return reply
         finally:
             status = reply.status if isinstance(reply, HttpResponse) else None
-            window.finish_upload(body_bytes, start_time, clock(), status)
+            window.finish_upload(body_bytes, start_time, now := clock(), status)
+            if status in (200, None):
+                self._session.get_upload_queue(self._is_bulk).attempt_duration = now - start_time
 
     def avoid_peer(self) -> None:
         """Make later attempts and calls prefer another URL than that of the last attempt."""

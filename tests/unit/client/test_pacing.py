@@ -15,7 +15,6 @@ from tests.support.client.scripted_replies import (
     create_batch_response,
     create_error,
 )
-from tests.support.open_bugs import mark_open_bug
 from topicring.client import bulk, pacing, procedures, settlement
 from topicring.client.effects import HttpRequest, HttpResponse
 from topicring.client.errors import BulkWriteError
@@ -181,12 +180,10 @@ def test_excess_of_an_overload_waits_in_the_client():
     assert counts["requests"] < 1.3 * counts["saved"]
 
 
-@pytest.mark.parametrize(
-    "work_duration", [30, pytest.param(45, marks=mark_open_bug("10.88: a wait ends after 37 s"))]
-)
+@pytest.mark.parametrize("work_duration", [30, 45])
 def test_burst_that_fits_its_timeout_is_saved(work_duration):
     counts = run_open_loop(call_rate=10 * work_duration, commit_rate=10, duration=1)
-    assert counts["refused"] == 0, "open bug"
+    assert counts["refused"] == 0
 
 
 def test_load_that_fits_never_waits():
