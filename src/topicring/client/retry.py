@@ -19,6 +19,7 @@ from topicring.client.refusals import decode_error, is_state_dependent, may_have
 from topicring.model.api import (
     DEFAULT_READ_TIMEOUT,
     DEFAULT_WRITE_TIMEOUT,
+    ENCODER_LOAD_TIMEOUT,
     MAX_TIMEOUT,
     ErrorResponse,
     RegisterRequest,
@@ -227,6 +228,8 @@ class RequestAttempts:
         if len(self._urls) > 1:  # A silent peer must leave time to ask another.
             self._attempt_timeout = min(self._attempt_timeout, timeout / 2)
         self._deadline = session.clock() + timeout
+        # The deadline once a peer has reported that it is loading its encoder.
+        self._loading_deadline = self._deadline + ENCODER_LOAD_TIMEOUT * self._has_default_timeout
         # An attempt with no time for its reply would turn a refusal into an unknown outcome. That
         # time is longer under congestion.
         self._min_attempt_timeout = self._attempt_timeout / 10
@@ -340,6 +343,8 @@ class RequestAttempts:
                 session.selector.record_success(self._url)
                 return result
             self.is_rate_limited = failure.reason == ErrorReason.WRITE_RATE
+            if failure.reason == ErrorReason.ENCODER_LOADING:
+                self._deadline = self._loading_deadline
             if isinstance(failure, OutcomeUnknownError):
                 self.unknown_outcome = failure
             elif isinstance(failure, OverloadedError) and not self._is_write:

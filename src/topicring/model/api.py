@@ -37,6 +37,8 @@ MAX_BODY_BYTES = 32 << 20
 # For the JSON text of one query, descriptor or batch item. The largest valid one fits escaped.
 MAX_ITEM_BYTES = 256 << 10
 
+# A request with the default timeout also waits this long for the peer's first load of the encoder.
+ENCODER_LOAD_TIMEOUT = 60.0
 DEFAULT_READ_TIMEOUT = 2.0
 DEFAULT_WRITE_TIMEOUT = 15.0
 MAX_TIMEOUT = 300.0

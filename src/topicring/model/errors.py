@@ -16,6 +16,7 @@ class ErrorReason(enum.StrEnum):
     INVALID_ITEM = "invalid_item"
     INVALID_PUBLISHER = "invalid_publisher"
     WRITE_RATE = "write_rate"
+    ENCODER_LOADING = "encoder_loading"
 
 
 class TopicringError(Exception):

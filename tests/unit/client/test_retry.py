@@ -13,6 +13,7 @@ from tests.support.client.scripted_replies import (
     ScriptedShell,
     create_batch_response,
     create_error,
+    create_forwarded_error,
 )
 from topicring.client import procedures, queries
 from topicring.client.effects import HttpResponse, TransportFailure
@@ -175,3 +176,15 @@ def test_invalid_row_of_a_page_raises_a_topicring_error():
 def test_invalid_batch_size_is_refused(batch_size):
     with pytest.raises(InvalidRequestError, match="batch_size must be an integer"):
         ScriptedShell(REFUSED).register_rows(1, batch_size)
+
+
+@pytest.mark.parametrize(
+    ("reason", "timeout", "expected_duration"),
+    [("encoder_loading", None, 68), ("encoder_loading", 8, 8), (None, None, 8)],
+)
+def test_default_timeout_includes_the_load_of_a_peers_encoder(reason, timeout, expected_duration):
+    error = create_forwarded_error(errors.UnavailableError, "loading", reason=reason)
+    shell = ScriptedShell(error, timeout=timeout)
+    with pytest.raises(errors.UnavailableError):
+        shell.read_resource()
+    assert expected_duration - 3 < shell.now <= expected_duration
