@@ -11,6 +11,7 @@ from topicring.model.errors import OverloadedError
 from topicring.model.ring import PeerInfo, RangeRecord
 from topicring.protocol.replica_messages import Redirect
 from topicring.routing.breaker import PROBE_INTERVAL, CircuitBreaker
+from topicring.routing.hedging import HedgeDelay
 
 # A range is overloaded once this many of its members shed a read: as many as there are partners.
 MAX_SHEDDING_MEMBERS = 2
@@ -39,6 +40,7 @@ class Failover:
         context: CoordinatorContext,
         start_time: float,
         deadline: float,
+        hedge_delay: HedgeDelay,
         resume_read: Callable[[], None],
     ) -> None:
         self.last_failure = "no reply before the deadline"
@@ -46,6 +48,7 @@ class Failover:
         self._context = context
         self._monitor = context.admission.monitor
         self._half_time = (start_time + deadline) / 2
+        self._hedge_delay = hedge_delay
         self._resume_read = resume_read
         self._awaited_breakers: list[CircuitBreaker] = []
         # One for the whole read, so that its chance of refusal does not compound over its ranges.
@@ -193,10 +196,19 @@ class Failover:
             context.request_refresh(subrequest.interval)
         return peer
 
+    def _needs_second_call(self, subrequest: Subrequest, now: float) -> bool:
+        """No range is reported as missing because one of its members is.
+
+        A call that is no later than the recent ones is hedged only within the budget.
+        """
+        is_late = now >= subrequest.start_time + self._hedge_delay.seconds
+        is_due = subrequest.call_count == 1 and now >= self._half_time
+        return is_due and (is_late or not subrequest.pending_names)
+
     def _is_hedge_futile(self, subrequest: Subrequest, now: float) -> bool:
         """Return whether an overload makes every reply late."""
         monitor = self._monitor
-        if not subrequest.pending_names or (subrequest.call_count == 1 and now >= self._half_time):
+        if not subrequest.pending_names or self._needs_second_call(subrequest, now):
             return False
         for name in subrequest.pending_names:
             monitor.record_late_call(name, now)
@@ -222,8 +234,7 @@ class Failover:
         and without it the read's other calls would be wasted.
         """
         monitor, is_hedge = self._monitor, bool(subrequest.pending_names)
-        # No range is reported as missing because one of its members is.
-        if subrequest.call_count == 1 and now >= self._half_time:
+        if self._needs_second_call(subrequest, now):
             return True
         if subrequest.call_count == subrequest.refusal_count == 1:
             if peer.name in self.find_shedding_names(now):

@@ -48,6 +48,8 @@ MAX_STALL_DELAY = 0.25
 MAX_UNANSWERED_RANGES = 8
 # A call outlives a shorter deadline, because its expiry makes the endpoint suspect the replica.
 MIN_CALL_TIMEOUT = 1.0
+# Of a read's remaining time. With less, a range whose members are all slow gets futile hedges.
+MAX_HEDGE_DELAY_SHARE = 7 / 8
 TIMER_RESOLUTION = 0.001
 _THREE_CLOCK = LeaseMode.THREE_CLOCK  # An enum's attributes are slow.
 
@@ -233,7 +235,11 @@ class Fanout(Generic[Request, Reply]):
     def _ensure_failover(self) -> Failover:
         if self._failover is None:
             self._failover = Failover(
-                self._context, self._start_time, self._deadline, self._resume_subrequests
+                self._context,
+                self._start_time,
+                self._deadline,
+                self._hedge_delay,
+                self._resume_subrequests,
             )
         return self._failover
 
@@ -251,7 +257,7 @@ class Fanout(Generic[Request, Reply]):
         else:
             batch = self._plan.select_batch(needed, True)
         context, round_number = self._context, self.round_count + 1
-        stall_time, retry_time = now + self._stall_delay, now + self._get_hedge_delay()
+        stall_time, retry_time = now + self._stall_delay, now + self._get_hedge_delay(now)
         failed_groups = context.breakers.entries
         shedding_names: Container[str] = ()
         if context.overload.reports and batch:
@@ -281,8 +287,11 @@ class Fanout(Generic[Request, Reply]):
         else:
             self._arm_timer(now, retry_time if retry_time < stall_time else stall_time)
 
-    def _get_hedge_delay(self) -> float:
-        delay = self._hedge_delay.seconds
+    def _get_hedge_delay(self, now: float) -> float:
+        """Other clients' calls may have had longer timeouts, and this read must still hedge."""
+        delay, max_delay = self._hedge_delay.seconds, MAX_HEDGE_DELAY_SHARE * (self._deadline - now)
+        if delay > max_delay:
+            delay = max_delay
         return max(delay, MIN_BUSY_HEDGE_DELAY) if self._context.overload.lag_level else delay
 
     def _update_subrequests(self, needed: list[Interval], now: float) -> list[Interval]:
@@ -332,7 +341,7 @@ class Fanout(Generic[Request, Reply]):
             record, peer = choice
             for name in subrequest.pending_names:
                 self._context.endpoint.report_late_call(name)
-            delay = self._get_hedge_delay()
+            delay = self._get_hedge_delay(now)
             if not self._context.replicas.is_direct(peer):
                 delay += self._context.endpoint.get_round_trip(peer) or delay
             subrequest.retry_time = now + delay * 2 ** len(subrequest.pending_names)

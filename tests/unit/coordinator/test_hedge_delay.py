@@ -3,11 +3,9 @@
 import contextlib
 
 from tests.support.fake_coordinator import SILENT, FakeExchange, run_in_virtual_time
-from tests.support.open_bugs import mark_open_bug
 from topicring.model.errors import UnavailableError
 
 
-@mark_open_bug("10.220: the hedge delay has no maximum, and ignores the read's timeout")
 @run_in_virtual_time
 async def test_silent_member_is_hedged_after_calls_that_exceed_the_timeout():
     exchange, answer = FakeExchange(1), None
@@ -20,4 +18,4 @@ async def test_silent_member_is_hedged_after_calls_that_exceed_the_timeout():
     endpoint.scripts.update(dict.fromkeys(exchange.get_names(0), [SILENT]))  # noqa: RUF024
     with contextlib.suppress(UnavailableError):
         answer = await exchange.query(vector, 1, timeout=2.0)
-    assert answer and not answer.missing, "open bug"
+    assert answer and not answer.missing
