@@ -245,7 +245,7 @@ class Member:
             self.search_count += 1
             hits = self.table.search(vector, HIT_COUNT, math.inf, KEY_SPACE)
             if not isinstance(hits, list):
-                hits.load()
+                hits.load_payloads()
 
 
 def read_written_bytes():

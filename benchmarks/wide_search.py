@@ -27,7 +27,7 @@ from topicring.cluster.manifest import build_manifest
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.compilation import warm_up_kernels
 from topicring.index.merge_policy import BULK_POLICY, IDLE_POLICY
-from topicring.index.pending_search import MAX_PASS_SEARCHES, run_searches
+from topicring.index.pending_search import MAX_PASS_SEARCHES, iterate_searches
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
@@ -35,6 +35,7 @@ from topicring.model.vectors import canonicalize_vectors
 from topicring.oracle.distances import compute_squared_distances
 from topicring.oracle.search import find_nearest_rows
 from topicring.protocol.replica_messages import HITS_DECODER
+from topicring.runtime.scheduler import finish_steps
 from topicring.storage.system_disk import SystemDisk
 
 PASS_COUNT = 5
@@ -94,7 +95,7 @@ def measure_pass(table, rows_by_key, others, vectors, queries, eviction_buffer):
         searches = [
             table.freeze_search(case.query.tobytes(), K, case.radius, KEY_SPACE) for case in cases
         ]
-        answers = map(HITS_DECODER.decode, run_searches(searches))
+        answers = map(HITS_DECODER.decode, finish_steps(iterate_searches(searches)))
         return [[rows_by_key[key] for _, key, _ in hits] for hits in answers]
 
     home, neighbour, systems = [], [], {}

@@ -22,7 +22,13 @@ from topicring.coordinator.leases import ReadClock
 from topicring.coordinator.publishers import count_descriptors
 from topicring.coordinator.quotas import QuotaEnforcer
 from topicring.coordinator.scan import run_scan
-from topicring.coordinator.search import AnswerCallback, QueryAnswer, SearchPlan, create_plan
+from topicring.coordinator.search import (
+    MAX_SMALL_K,
+    AnswerCallback,
+    QueryAnswer,
+    SearchPlan,
+    create_plan,
+)
 from topicring.coordinator.source_deletion import SourceSelector, delete_source
 from topicring.coordinator.writes import (
     AbandonmentCheck,
@@ -75,6 +81,7 @@ class Coordinator:
         self.landmarks = self._context.landmarks
         self.topology = self._context.topology
         self.delegated_count = 0
+        self._is_wide = manifest.is_wide
         endpoint.register(DELEGATE_QUERY, functools.partial(serve_delegated_query, self._context))
 
     def start(self) -> None:
@@ -99,6 +106,8 @@ class Coordinator:
             return DelegatedQuery(context, query, delegate, timeout, memory).start(callback)
         else:
             plan = create_plan(context, query)
+            if ticket is not None and (self._is_wide or query.k > MAX_SMALL_K):
+                plan.client_id = ticket.flow.client_id
         plan.memory = memory
         return plan.start(timeout, callback)
 

@@ -27,6 +27,9 @@ DRAIN_RATE_TIME_CONSTANT = 0.25
 # A search that keeps widening may read every row of the ring, and a replica runs one such scan at a
 # time. More of them only queue there until they time out. See journal/query-options.md.
 MAX_WIDE_SEARCHES_PER_FLOW = 4
+# Other institutions' peers get a client's id, so each id stands for a million IPv4 addresses. A
+# secret hash would differ between entry peers, and give a client one share for each that it uses.
+CLIENT_ID_COUNT = 4096
 
 
 class WideSearchSlots:
@@ -69,7 +72,9 @@ class Flow:
     )
 
     def __init__(self, client: str = "") -> None:
-        self.client_id = xxhash.xxh3_64_intdigest(client.encode(errors="replace"))
+        self.client_id = (
+            1 + xxhash.xxh3_64_intdigest(client.encode(errors="replace")) % CLIENT_ID_COUNT
+        )
         self.cost = 0  # Queued or running.
         self.queued_cost = 0
         self.offered_cost = 0  # Of recent requests, refused ones included.

@@ -19,9 +19,11 @@ from topicring.curve.interval_set import IntervalSet
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError
 from topicring.model.query import ClientQuery
 from topicring.model.ring import RangeRecord
+from topicring.model.versions import PROTOCOL_VERSION_7
 from topicring.protocol.method import Method
 from topicring.protocol.replica_messages import (
     SEARCH,
+    ClientSearchRequest,
     FieldSearchRequest,
     RawHit,
     SearchReply,
@@ -80,6 +82,7 @@ class SearchPlan(Coverage):
     was_withheld = False  # A round has waited for a slot: see `filtered_search.py`.
     memory: Reservation | None = None  # Of the request. It counts `hits`.
     hit_bytes = 0
+    client_id = 0  # Set if members will probably search in a thread, where clients take turns.
     # Set while the plan runs alone.
     _fanout: Fanout[Any, Any]
     _callback: AnswerCallback
@@ -136,8 +139,12 @@ class SearchPlan(Coverage):
             record.configuration_index,
             timeout,
         )
-        if self.query.fields is not None:
-            return FieldSearchRequest(**msgspec.structs.asdict(request), fields=self.query.fields)
+        fields = self.query.fields
+        if self.client_id and record.protocol_version >= PROTOCOL_VERSION_7:
+            options = msgspec.structs.asdict(request)
+            return ClientSearchRequest(**options, fields=fields, client_id=self.client_id)
+        if fields is not None:
+            return FieldSearchRequest(**msgspec.structs.asdict(request), fields=fields)
         return request
 
     def accept_reply(self, interval: Interval, reply: Any) -> None:

@@ -29,6 +29,7 @@ from topicring.model.batch import DescriptorBatch, build_batch, compute_payload_
 from topicring.model.descriptor import encode_metadata, encode_payload
 from topicring.model.filters import compile_filter
 from topicring.model.manifest import Manifest
+from topicring.runtime.scheduler import finish_steps
 
 _CONDITIONS = {"source": {"words": "source", "prefix": "s"}}
 
@@ -66,10 +67,10 @@ def _build_example(
 
 def _warm_up_hits() -> None:
     encoded, _ = encode_hits(
-        list_columns([_build_example(title_bytes=1)]), bytes(HIT_DTYPE.itemsize)
+        list_columns([_build_example(title_bytes=1)]), bytes(HIT_DTYPE.itemsize), sys.maxsize
     )
     clauses = compile_filter(_CONDITIONS)
-    match_hits(clauses, encoded, np.ones(1, np.bool_), lambda _: None)
+    finish_steps(match_hits(clauses, encoded, np.ones(1, np.bool_), lambda _: None))
     extract_values((clauses[0].field,), encoded)
 
 
@@ -84,7 +85,8 @@ def _warm_up_merges() -> None:
 def _warm_up_field_indexes() -> None:
     ensure_index(segment := _build_example(), None)
     for clauses in (compile_filter(_CONDITIONS), compile_filter({"source": "source"})):
-        RowLookup(segment, 0, True, lambda _: None).narrow_segment(segment.search_segment, clauses)
+        lookup = RowLookup(segment, 0, True, lambda _: None)
+        finish_steps(lookup.narrow_segment(segment.search_segment, clauses))
 
 
 JOBS = (warm_up_search, _warm_up_hits, _warm_up_merges, _warm_up_field_indexes)

@@ -29,6 +29,7 @@ from topicring.index.segment import Segment, allocate_array
 from topicring.index.spans import Bytes, compute_offsets
 from topicring.index.values import join_strings
 from topicring.model.words import fold_text
+from topicring.runtime.scheduler import Steps
 from topicring.storage.errors import DiskFullError
 from topicring.storage.files import FileStore, MemoryFileStore, StoredFile
 
@@ -136,31 +137,38 @@ def ensure_index(
     check_cancelled: Callable[[], None] = lambda: None,
     budget: IndexBudget | None = None,
 ) -> None:
-    """Build the index, unless another thread does. This blocks, and reads every payload.
+    """Run `iterate_index_build`, and pass on what `check_cancelled` raises after a step."""
+    for _ in iterate_index_build(segment, store, budget):
+        check_cancelled()
 
-    It calls `check_cancelled` every few milliseconds, and passes on what that raises.
+
+def iterate_index_build(
+    segment: Segment, store: FileStore | None = None, budget: IndexBudget | None = None
+) -> Steps[None]:
+    """Build the index if it is missing. The steps block, and read every payload.
+
+    Two threads may build a small index at once, with equal results. Only one may build large ones.
     """
-    with segment.index_lock:
-        if segment.field_index is None:
-            store = store if segment.encoded_bytes >= MIN_LARGE_BYTES else None
-            budget = budget if budget and store else IndexBudget()
-            budget.check_size(segment, segment.min_index_bytes)
-            segment.field_index = index = _build_index(segment, store, check_cancelled, budget)
-            budget.byte_count -= index.file.ref.byte_count
+    if segment.field_index is None:
+        store = store if segment.encoded_bytes >= MIN_LARGE_BYTES else None
+        budget = budget if budget and store else IndexBudget()
+        budget.check_size(segment, segment.min_index_bytes)
+        segment.field_index = index = yield from _build_index(segment, store, budget)
+        budget.byte_count -= index.file.ref.byte_count
 
 
 def _build_index(
-    segment: Segment,
-    store: FileStore | None,
-    check_cancelled: Callable[[], None],
-    budget: IndexBudget,
-) -> FieldIndex:
+    segment: Segment, store: FileStore | None, budget: IndexBudget
+) -> Steps[FieldIndex]:
     if len(segment.states) >= 1 << ROW_BITS:
         raise ValueError(f"a segment must have under 2^{ROW_BITS} rows, got {len(segment.states)}")
     splitters = join_strings(_choose_splitters(segment))
     writer = BlockWriter((store or MemoryFileStore()).create_file(), BLOCK_BYTES)
     first_postings, run_starts, block_count = [], [0], 0
-    for postings in _sort_runs(segment, *splitters, check_cancelled):
+    for postings in _sort_runs(segment, *splitters):
+        if postings is None:
+            yield
+            continue
         index = 0
         while index < len(postings):
             blocks = np.zeros(_WRITTEN_BLOCKS * BLOCK_BYTES, np.uint8)
@@ -203,14 +211,15 @@ def _choose_splitters(segment: Segment) -> list[bytes]:
     return sorted(splitters)[:: 1 + len(splitters) // MAX_SPLITTER_COUNT]
 
 
-def _sort_runs(
-    segment: Segment, splitters: Bytes, splitter_offsets: Rows, check_cancelled: Callable[[], None]
-) -> Iterator[Rows]:
-    """Yield all postings in ascending arrays, each of which overwrites the previous one."""
+def _sort_runs(segment: Segment, splitters: Bytes, splitter_offsets: Rows) -> Iterator[Rows | None]:
+    """Yield all postings in ascending arrays, each of which overwrites the previous one.
+
+    Also yield None before each chunk of payloads.
+    """
     capacity = max(_MIN_RUN_POSTINGS, segment.payload_bytes // _PAYLOAD_BYTES_PER_RUN_POSTING)
     run, count = allocate_array(min(capacity, 2 * segment.payload_bytes), np.int64), 0
     for rows in _split_chunks(segment, np.arange(len(segment.states))):
-        check_cancelled()
+        yield None
         payloads = RowSelection.from_rows(segment, rows).read_payloads()
         entries, offsets, entry_rows, words, lines, owners = parse_payloads(*payloads, rows.item(0))
         for postings in (

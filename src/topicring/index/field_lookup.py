@@ -28,6 +28,7 @@ from topicring.index.spans import Bytes
 from topicring.index.values import join_strings
 from topicring.model.descriptor import encode_source_field
 from topicring.model.filters import ALL_KEYS, AnyOf, Clause, Existence, Filter, TextTest
+from topicring.runtime.scheduler import Steps
 
 # Each takes a lookup in the segment's own index of source hashes.
 MAX_HASHED_SOURCES = 16
@@ -65,8 +66,9 @@ class RowLookup:
         self._may_block = may_block
         self._add_work = add_work
 
-    def narrow_segment(self, rows: SearchSegment, clauses: Filter) -> SearchSegment:
-        if (bits := self._match_filter(clauses)) is None:
+    def narrow_segment(self, rows: SearchSegment, clauses: Filter) -> Steps[SearchSegment]:
+        """A step is a lookup."""
+        if (bits := (yield from self._match_filter(clauses))) is None:
             return rows
         max_count = _MIN_SPARSE_ROWS + self._row_count // SPARSE_DIVISOR
         if (listed_rows := list_rows(bits, self._row_count, max_count)) is not None:
@@ -76,12 +78,12 @@ class RowLookup:
         states *= rows.states
         return rows._replace(states=states)
 
-    def _match_filter(self, clauses: Filter) -> Bits | None:
+    def _match_filter(self, clauses: Filter) -> Steps[Bits | None]:
         return self._intersect_rows(map(self._match_clause, clauses))
 
-    def _match_clause(self, clause: Clause) -> Bits | None:
+    def _match_clause(self, clause: Clause) -> Steps[Bits | None]:
         if isinstance(clause.modifier, AnyOf):
-            return self._unite_rows(map(self._match_filter, clause.modifier.filters))
+            return (yield from self._unite_rows(map(self._match_filter, clause.modifier.filters)))
         is_short = len(clause.boundaries) <= 2 * MAX_HASHED_SOURCES
         if is_short and (sources := clause.list_sources()) is not None:
             return self._match_sources(sources)
@@ -90,8 +92,8 @@ class RowLookup:
             self.needed_index = True
             return None
         directory, is_negated = index.read_directory(self._may_block), clause.is_negated
-        probes = _list_probes(clause)
-        bits = self._unite_rows(self._match_probe(directory, p, is_negated) for p in probes)
+        probes = (self._match_probe(directory, p, is_negated) for p in _list_probes(clause))
+        bits = yield from self._unite_rows(probes)
         return ~bits if is_negated and bits is not None else bits
 
     def _match_sources(self, sources: list[str]) -> Bits:
@@ -102,7 +104,9 @@ class RowLookup:
             np.bitwise_or.at(bits, rows >> 6, np.left_shift(1, rows & 63, dtype=np.int64))
         return bits
 
-    def _match_probe(self, directory: Directory, probe: _Probe, is_subset: bool) -> Bits | None:
+    def _match_probe(
+        self, directory: Directory, probe: _Probe, is_subset: bool
+    ) -> Steps[Bits | None]:
         lookups = probe.words
         if probe.entries is not None:
             pairs = _convert_intervals(*probe.entries, is_subset, *directory[:2]).reshape(-1, 2)
@@ -113,7 +117,8 @@ class RowLookup:
             ]
         return self._intersect_rows(self._read_rows(directory, lookup) for lookup in lookups)
 
-    def _read_rows(self, directory: Directory, boundaries: Rows) -> Bits | None:
+    def _read_rows(self, directory: Directory, boundaries: Rows) -> Steps[Bits | None]:
+        yield
         blocks = find_blocks(directory.first_postings, directory.run_starts, boundaries)
         is_skipped = len(blocks) > 2 * len(directory.run_starts) + self._block_budget
         self._add_work(_LOOKUP_WORK + (not is_skipped) * BLOCK_WORK * len(blocks))
@@ -131,19 +136,19 @@ class RowLookup:
         add_rows(data, directory.first_postings[blocks], boundaries, bits := self._create_bits())
         return bits
 
-    def _intersect_rows(self, sets: Iterable[Bits | None]) -> Bits | None:
+    def _intersect_rows(self, lookups: Iterable[Steps[Bits | None]]) -> Steps[Bits | None]:
         result = None
-        for bits in sets:
-            if bits is not None:
+        for lookup in lookups:
+            if (bits := (yield from lookup)) is not None:
                 result = bits if result is None else result & bits
                 if list_rows(result, self._row_count, _FEW_ROW_COUNT) is not None:
                     break
         return result
 
-    def _unite_rows(self, sets: Iterable[Bits | None]) -> Bits | None:
+    def _unite_rows(self, lookups: Iterable[Steps[Bits | None]]) -> Steps[Bits | None]:
         result = None
-        for bits in sets:
-            if bits is None:
+        for lookup in lookups:
+            if (bits := (yield from lookup)) is None:
                 return None
             result = bits if result is None else result | bits
         return self._create_bits() if result is None else result

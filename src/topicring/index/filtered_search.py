@@ -26,6 +26,7 @@ from topicring.index.values import (
 )
 from topicring.model.filters import STRING_TAG, AnyOf, Clause, Existence, Field, Filter, TextTest
 from topicring.model.words import fold_text
+from topicring.runtime.scheduler import Steps
 
 Mask = NDArray[np.bool_]
 
@@ -50,8 +51,8 @@ class _Program(NamedTuple):
 
 def match_hits(
     clauses: Filter, hit_data: bytes, is_tested: Mask, add_work: Callable[[int], None]
-) -> Mask:
-    """Return which of the encoded hits that are tested satisfy `clauses`.
+) -> Steps[Mask]:
+    """Return which of the encoded hits that are tested satisfy `clauses`. A step is a clause.
 
     `add_work` gets the work of each step before that step, and may raise to prevent it.
     """
@@ -61,7 +62,8 @@ def match_hits(
         if isinstance(modifier, AnyOf):
             is_found = np.zeros_like(is_match)
             for alternative in modifier.filters:
-                is_found |= match_hits(alternative, hit_data, is_match & ~is_found, add_work)
+                is_untested = is_match & ~is_found
+                is_found |= yield from match_hits(alternative, hit_data, is_untested, add_work)
         else:
             add_work(_CLAUSE_WORK + len(hit_data) // _TESTED_BYTES_PER_WORK)
             is_found, lines, owners = _test_elements(hit_data, is_match, *_build_program(clause))
@@ -71,6 +73,7 @@ def match_hits(
                     lines = fold_text(lines)
                 add_work(len(modifier.words) * len(lines) // _TESTED_BYTES_PER_WORK)
                 _find_words(lines, owners, b" ".join(modifier.words) + b" ", is_found)
+            yield
         is_match = is_match & ~is_found if clause.is_negated else is_found
     return is_match
 

@@ -19,7 +19,9 @@ from topicring.index.search.searcher import HIT_DTYPE
 from topicring.index.search.state import Hits
 from topicring.index.segment import Segment
 from topicring.index.spans import Bytes, to_int64
-from topicring.protocol.replica_messages import HITS_DECODER, RawHit
+from topicring.model.descriptor import select_fields
+from topicring.protocol.replica_messages import RawHit
+from topicring.runtime.scheduler import Steps
 from topicring.storage.errors import CorruptDataError
 
 NO_HITS = b"\xdd\0\0\0\0"
@@ -31,6 +33,7 @@ _ARRAY_32, _ARRAY_OF_THREE, _FLOAT_64, _BIN_8, _BIN_16 = 0xDD, 0x93, 0xCB, 0xC4,
 # A cold payload's span in the encoded hits, its segment's index, and the span of its record.
 _GAP = struct.Struct("5q")
 _GAP_FIELD_COUNT = 5
+_PROJECTED_HITS_PER_STEP = 16  # A payload with thousands of keys takes 0.3 ms.
 
 
 class PendingHits:
@@ -46,24 +49,15 @@ class PendingHits:
         self._gaps: list[tuple[int, ...]] = list(_GAP.iter_unpack(gaps))
 
     @property
-    def hits(self) -> list[RawHit]:
-        """The distances and keys are final. A payload that is still unread has only zeros."""
-        return HITS_DECODER.decode(self.encoded)
-
-    @property
     def missing_count(self) -> int:
         return len(self._gaps)
 
-    def load(self) -> list[RawHit]:
-        """Return the complete hits. This blocks, and may raise `CorruptDataError`.
-
-        All cache misses are requested from the disk before any is awaited.
-        """
-        self.load_payloads()
-        return self.hits
-
     def load_payloads(self) -> int:
-        """Like `load`, and leave the hits encoded. Return the number of cache misses."""
+        """Complete `encoded`, and return the number of cache misses.
+
+        This blocks, and may raise `CorruptDataError`. All cache misses are requested from the disk
+        before any is awaited.
+        """
         if self.try_load():
             return 0
         missing_count = len(self._gaps)
@@ -79,7 +73,7 @@ class PendingHits:
         """
         try:
             self._fill_gaps(may_block=False)
-        except CorruptDataError:  # `load` raises it again.
+        except CorruptDataError:  # `load_payloads` raises it again.
             return False
         if not self._gaps:
             return True
@@ -98,6 +92,15 @@ class PendingHits:
             else:
                 encoded[start:stop] = payload
         self._gaps = missing_gaps
+
+
+def iterate_projection(hits: list[RawHit], fields: tuple[str, ...]) -> Steps[list[RawHit]]:
+    """Return the result of `select_fields`."""
+    selected: list[RawHit] = []
+    for start in range(0, len(hits), _PROJECTED_HITS_PER_STEP):
+        selected += select_fields(hits[start : start + _PROJECTED_HITS_PER_STEP], fields)
+        yield
+    return selected
 
 
 @compile_kernel()
@@ -145,8 +148,11 @@ def _prefetch_rows(columns: Columns, segment: int, hits: Hits, sinks: NDArray[np
 
 @bind_on_first_call
 @compile_kernel()
-def encode_hits(segment_list: ColumnsList, hit_data: bytes) -> tuple[bytes, bytes]:
-    """Return the encoded hits with zeros for each cold payload, and a `_GAP` for each of those."""
+def encode_hits(segment_list: ColumnsList, hit_data: bytes, max_bytes: int) -> tuple[bytes, bytes]:
+    """Return the encoded hits with zeros for each cold payload, and a `_GAP` for each of those.
+
+    Both are empty if the first would exceed `max_bytes`.
+    """
     segments = segment_list.items
     hits, byte_count = np.frombuffer(hit_data, HIT_DTYPE), LIST_HEADER_BYTES
     gaps, gap_count = np.empty((len(hits), _GAP_FIELD_COUNT), np.int64), 0
@@ -155,6 +161,8 @@ def encode_hits(segment_list: ColumnsList, hit_data: bytes) -> tuple[bytes, byte
             if hit.segment == segment:
                 byte_count += _prefetch_rows(segments[segment], segment, hits, gaps)
                 break
+    if byte_count > max_bytes:
+        return gaps[:0].tobytes(), gaps[:0].tobytes()
     output = np.zeros(byte_count, np.uint8)
     offset = write_list_header(output, len(hits))
     for hit in hits:

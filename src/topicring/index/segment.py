@@ -105,7 +105,6 @@ class Segment:
         "encoded_bytes",
         "file_lock",
         "hot_bytes",
-        "index_lock",
         "min_index_bytes",
         "payload_bytes",
         "rotation",
@@ -132,7 +131,6 @@ class Segment:
         self.file_lock = threading.Lock()  # Held while its file is written.
         self.min_index_bytes = 0  # Its field index is known to need at least this much disk.
         self._field_index: Any = None
-        self.index_lock = threading.Lock()  # Held while its field index is built.
         # These include the deleted rows.
         self.payload_bytes = int(arrays.payload_lengths.sum())
         self.encoded_bytes = len(states) * count_fixed_bytes(dimensions) + self.payload_bytes

@@ -42,10 +42,10 @@ from topicring.index.rows import (
 )
 from topicring.index.scan_page import ScanPage
 from topicring.index.search.distance import is_any_within
-from topicring.index.search.searcher import HIT_DTYPE, Searcher
+from topicring.index.search.searcher import BEFORE_ALL_ROWS, HIT_DTYPE, Searcher
 from topicring.index.search.wide_searcher import WideSearch
 from topicring.index.segment import Segment, are_vectors_cold, get_segment_limits, list_columns
-from topicring.index.view import FilteredHits, TableView
+from topicring.index.view import FilteredHits, TableView, WorkLimitError
 from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import encode_payload_prefix, encode_source_field
 from topicring.model.grid import get_rotation
@@ -249,9 +249,18 @@ class DescriptorTable:
         return hits if isinstance(hits, PendingHits) else HITS_DECODER.decode(hits)
 
     def search_encoded(
-        self, vector: bytes, k: int, radius: float, interval: Interval
+        self,
+        vector: bytes,
+        k: int,
+        radius: float,
+        interval: Interval,
+        max_work: int = sys.maxsize,
+        max_bytes: int = sys.maxsize,
     ) -> bytes | bytearray | PendingHits:
-        """Like `search`, and return encoded hits. If there are none, that is NO_HITS itself."""
+        """Like `search`, and return encoded hits. If there are none, that is NO_HITS itself.
+
+        Raises `WorkLimitError` if finding them exceeds `max_work`, or they exceed `max_bytes`.
+        """
         if self.is_wide or len(vector) != 4 * self._dimensions or not 1 <= k <= MAX_SEARCH_HITS:
             self._check_search(vector, k)
             raise ValueError("wide vectors are searched by freeze_search")
@@ -260,17 +269,22 @@ class DescriptorTable:
             self._flush_buffer()
             buffer = self._buffer
         self.is_searched = True
-        rows = self._searcher.find_nearest_rows(vector, k, radius, interval)
+        searcher = self._searcher
+        rows = searcher.find_nearest_rows(vector, k, radius, interval, BEFORE_ALL_ROWS, max_work)
+        if rows is None and searcher.get_work() > max_work:
+            raise WorkLimitError
         if buffer.row_count:
             if rows is not None and len(rows) == k * _HIT_BYTES:
                 (radius,) = _unpack_distance(rows, -_HIT_BYTES)
             if self._is_any_within(vector, buffer.vector_data, radius, self._is_cosine):
                 self._flush_buffer()
-                return self.search_encoded(vector, k, radius, interval)
+                return self.search_encoded(vector, k, radius, interval, max_work, max_bytes)
         if rows is None:
             return NO_HITS
-        encoded, gaps = encode_hits(self._columns, rows)
+        encoded, gaps = encode_hits(self._columns, rows, max_bytes)
         if not gaps:
+            if not encoded:
+                raise WorkLimitError
             return encoded
         pending = PendingHits(self._segments, encoded, gaps)
         if pending.missing_count > MAX_CACHED_READ_COUNT or not pending.try_load():
@@ -307,10 +321,10 @@ class DescriptorTable:
             return self.try_search(query, interval, max_work)
         return result
 
-    def freeze_view(self, store: FileStore | None = None) -> TableView:
-        """Capture the rows now. Any thread may then search them, and write indexes to `store`."""
+    def freeze_view(self) -> TableView:
+        """Capture the rows now. Any thread may then search them."""
         self._flush_buffer()
-        return self._create_view(is_frozen=True, store=store)
+        return self._create_view(is_frozen=True)
 
     def is_any_within(self, vector: bytes, vector_data: bytes, radius: float) -> bool:
         """Return whether `search` would report a distance <= `radius` for any of `vector_data`."""
@@ -481,7 +495,7 @@ class DescriptorTable:
         return sum(file.ref.byte_count for file in files if file)
 
     def find_unindexed_segment(self, must_be_large: bool) -> Segment | None:
-        """Return a segment for `ensure_index`. A search begins at the other end."""
+        """Return a segment for `ensure_index`."""
         segments = filter(self.index_budget.allows_build, reversed(self._segments))
         return next((s for s in segments if lacks_index(s, must_be_large)), None)
 
@@ -506,7 +520,7 @@ class DescriptorTable:
                 return MergePlan([segment])
         return None
 
-    def _create_view(self, *, is_frozen: bool, store: FileStore | None = None) -> TableView:
+    def _create_view(self, *, is_frozen: bool) -> TableView:
         self.is_searched = True
         return TableView(
             self._segments,
@@ -515,8 +529,6 @@ class DescriptorTable:
             self._is_cosine,
             self._rotation,
             is_frozen=is_frozen,
-            store=store,
-            index_budget=self.index_budget,
         )
 
     def _delete_stored_rows(self, keys: list[bytes], prefixes: list[bytes]) -> bytes:

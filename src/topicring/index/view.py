@@ -1,6 +1,6 @@
 """Searches with options, on a table's segments as they were at one time.
 
-*Work* is in units of 20 ns.
+*Work* is in units of 20 ns. A search is a sequence of bounded steps: see `runtime.scheduler`.
 """
 
 import contextlib
@@ -16,24 +16,25 @@ import numpy as np
 from topicring.curve.interval import Interval
 from topicring.curve.rotation import Rotation
 from topicring.index.columns import ColumnsList
-from topicring.index.field_index import MIN_INDEXED_ROWS, IndexBudget, ensure_index, lacks_index
+from topicring.index.field_index import MIN_INDEXED_ROWS, iterate_index_build, lacks_index
 from topicring.index.field_lookup import BLOCK_WORK, RowLookup
 from topicring.index.filtered_search import extract_values, match_hits
-from topicring.index.hits import PendingHits, encode_hits
-from topicring.index.pending_search import MAX_PASS_SEARCHES, PendingSearch, run_searches
+from topicring.index.hits import PendingHits, encode_hits, iterate_projection
+from topicring.index.pending_search import MAX_PASS_SEARCHES, PendingSearch, iterate_searches
 from topicring.index.search.searcher import BEFORE_ALL_ROWS, HIT_DTYPE, Searcher
 from topicring.index.search.wide_searcher import WideSearch, WideSearcher
 from topicring.index.segment import Segment, are_vectors_cold
 from topicring.model.api import MAX_FACET_HITS, MAX_K, MAX_RESULT_BYTES
-from topicring.model.descriptor import get_source_field, select_fields
+from topicring.model.descriptor import get_source_field
 from topicring.model.filters import Filter
 from topicring.model.query import UNSENT_VALUES, Query
 from topicring.protocol.replica_messages import HITS_DECODER, RawHit
-from topicring.storage.errors import CorruptDataError, DiskFailedError
-from topicring.storage.files import FileStore
+from topicring.runtime.scheduler import Steps, finish_steps
+from topicring.storage.errors import CorruptDataError
 
 # A search first tests payloads instead of a costly lookup, until that has cost as much.
-# Likewise for a missing index, until this share of its build's work.
+# Likewise for a missing small index, until this share of its build's work. A large one takes
+# longer to build than to test every payload, so only the compactor builds those.
 _BUILD_WAIT_SHARE = 1 / 4
 _BUILD_BYTES_PER_WORK = 4
 _POSTINGS_PER_BLOCK = 2048
@@ -47,11 +48,12 @@ _MAX_PAGE_GROWTH = 8
 _MAX_PAGE_ROWS = 1 << 16
 # A page's payloads are read in parts of about k rows, so that few are read in vain.
 _MIN_PART_ROWS, _MAX_PART_ROWS = 32, 512
+MAX_STEP_BYTES = 512 << 10  # Of the encoded hits that a step tests, or that a handler reads.
 _HIT_BYTES = HIT_DTYPE.itemsize
 
 
-class _WorkLimitError(Exception):
-    pass
+class WorkLimitError(Exception):
+    """A search has exceeded the limit that its caller gave."""
 
 
 class FilteredHits(NamedTuple):
@@ -71,13 +73,8 @@ class TableView:
         rotation: Rotation | None,
         *,
         is_frozen: bool,
-        store: FileStore | None = None,
-        index_budget: IndexBudget | None = None,
     ) -> None:
-        """`search` writes large field indexes to `store`."""
         self.work = 0  # Of all searches so far.
-        self.may_build_large = True  # The indexes that take space in the store.
-        self.is_cancelled = False  # Another thread may set it to end `search` early.
         self._vector_bytes = 4 * dimensions
         self._segments, self._columns, self._is_cosine = segments, columns, is_cosine
         self._is_wide, self._rotation = are_vectors_cold(dimensions), rotation
@@ -87,13 +84,12 @@ class TableView:
         ]
         self._searcher: Searcher | WideSearcher  # Of `_filtered`, once there is a `_filter`.
         self._filter: Filter | None = None
-        self._store, self._index_budget = store, index_budget
         self._final_work = sys.maxsize  # The value of `work` at which the search gives up.
         self._lookup_due_work = sys.maxsize  # That from which the skipped lookups pay.
         self._unindexed_segments: list[Segment] = []  # Those whose index the filter would use.
 
     def try_search(self, query: Query, interval: Interval, max_work: int) -> FilteredHits | None:
-        """Return None if this exceeds `max_work`, or if only `search` can do what it needs.
+        """Return None if this exceeds `max_work`, or if only `iterate_search` can do what it needs.
 
         That is to read the disk, to build an index, or to scan wide vectors.
         """
@@ -101,56 +97,74 @@ class TableView:
         if self._is_wide:
             return None
         self._final_work = self.work + max_work
-        # `search` raises a `CorruptDataError` again.
-        with contextlib.suppress(_WorkLimitError, BlockingIOError, CorruptDataError):
-            self._use_filter(query, may_block=False)
+        # `iterate_search` raises a `CorruptDataError` again.
+        with contextlib.suppress(WorkLimitError, BlockingIOError, CorruptDataError):
+            finish_steps(self._use_filter(query, may_block=False))
             if self.work <= self._lookup_due_work:
-                return self._find_hits(query, interval, may_block=False)
+                return finish_steps(self._find_hits(query, interval, may_block=False))
         return None
 
-    def search(self, query: Query, interval: Interval) -> FilteredHits:
-        """Search without a limit. This blocks, and may build field indexes from every row."""
+    def iterate_search(self, query: Query, interval: Interval) -> Steps[FilteredHits]:
+        """Search without a limit. The steps block, and may build small field indexes."""
         self._check_query(query)
         self._final_work = sys.maxsize
-        self._use_filter(query, may_block=True)
+        yield from self._use_filter(query, may_block=True)
         self._final_work = self._lookup_due_work
-        with contextlib.suppress(_WorkLimitError):
-            return self._find_hits(query, interval, may_block=True)
+        with contextlib.suppress(WorkLimitError):
+            return (yield from self._find_hits(query, interval, may_block=True))
         self._final_work = self._lookup_due_work = sys.maxsize
         for segment in self._unindexed_segments:
-            self._check_cancelled()
-            if self.may_build_large or not lacks_index(segment, must_be_large=True):
-                with contextlib.suppress(DiskFailedError):  # A full disk must not stop reads.
-                    ensure_index(segment, self._store, budget=self._index_budget)
-        self._narrow_segments(query.filter, sys.maxsize, may_block=True)
-        return self._find_hits(query, interval, may_block=True)
+            if not lacks_index(segment, must_be_large=True):
+                yield from iterate_index_build(segment)
+        yield from self._narrow_segments(query.filter, sys.maxsize, may_block=True)
+        return (yield from self._find_hits(query, interval, may_block=True))
 
-    def _find_hits(self, query: Query, interval: Interval, may_block: bool) -> FilteredHits:
+    def iterate_next_searches(
+        self, queries: Iterable[Query], interval: Interval
+    ) -> Steps[list[FilteredHits]]:
+        """Like `iterate_search`, for the first of `queries` and the next ones of its pass."""
+        shared: list[Query] = []
+        for query in queries:
+            is_plain = self._is_wide and query.is_plain
+            if not is_plain and not shared:
+                return [(yield from self.iterate_search(query, interval))]
+            hit_count = query.k + sum(earlier.k for earlier in shared)
+            if not is_plain or len(shared) == MAX_PASS_SEARCHES or (shared and hit_count > MAX_K):
+                break
+            self._check_query(query)
+            shared.append(query)
+        scope, searches = (self._unfiltered, self._is_cosine, self._rotation), []
+        for query in shared:
+            after = query.after or BEFORE_ALL_ROWS
+            search = WideSearch(*scope, query.vector, query.k, query.radius, interval, after)
+            searches.append(PendingSearch(search, self._segments, self._columns))
+        results, encoded_hits = [], (yield from iterate_searches(searches))
+        for query, hits, pending in zip(shared, encoded_hits, searches, strict=True):
+            results.append((yield from self._build_result(query, hits, pending.search.radius)))
+        return results
+
+    def _find_hits(self, query: Query, interval: Interval, may_block: bool) -> Steps[FilteredHits]:
         """Test growing pages of the nearest rows until `k` qualify."""
         k, after, page_rows = query.k, query.after or BEFORE_ALL_ROWS, query.k
         matches, tested_count, first_work = _Matches(query), 0, self.work
-        part_bytes = min(max(k, _MIN_PART_ROWS), _MAX_PART_ROWS) * _HIT_BYTES
         while True:
-            self._add_work(0)
-            max_work = min(self._final_work - self.work, sys.maxsize)
-            page = self._searcher.find_nearest_rows(
-                query.vector, page_rows, query.radius, interval, after, max_work
-            )
-            hits = np.frombuffer(page := page or b"", HIT_DTYPE)
-            self._add_work(
-                self._searcher.get_work() + _PAGE_ROW_WORK * len(hits) * bool(tested_count)
-            )
+            if any(segment.field_index for segment in self._unindexed_segments):
+                yield from self._narrow_segments(query.filter, sys.maxsize, may_block)
+            page = yield from self._find_page(query, page_rows, interval, after)
+            hits = np.frombuffer(page, HIT_DTYPE)
+            self._add_work(_PAGE_ROW_WORK * len(hits) * bool(tested_count))
             if query.is_plain:
                 radius = hits.item(-1)[0] if len(hits) == k else query.radius
-                return self._build_result(query, self._read_hits(page, may_block), radius)
-            for start in range(0, len(page), part_bytes):
-                part = page[start : start + part_bytes]
-                hit_data, hit_count = self._read_hits(part, may_block), len(part) // _HIT_BYTES
-                self.work += matches.add_hits(hit_data, hit_count, self._add_work)
-                if len(matches.hits) == k:
-                    return self._build_result(query, matches.encode_hits(), matches.hits[-1][0])
-            if len(hits) < page_rows:
-                return self._build_result(query, matches.encode_hits(), query.radius)
+                max_bytes = sys.maxsize if may_block else MAX_STEP_BYTES
+                encoded, gaps = encode_hits(self._columns, page, max_bytes)
+                if not encoded:
+                    raise WorkLimitError
+                encoded = self._read_hits(encoded, gaps, may_block)
+                return (yield from self._build_result(query, encoded, radius))
+            yield from self._test_page(page, matches, k, may_block)
+            if len(matches.hits) == k or len(hits) < page_rows:
+                radius = matches.hits[-1][0] if len(matches.hits) == k else query.radius
+                return (yield from self._build_result(query, matches.encode_hits(), radius))
             distance, segment, row = hits.item(-1)
             after = distance, self._segments[segment].get_key(row)
             tested_count, match_count = tested_count + len(hits), len(matches.hits)
@@ -162,9 +176,38 @@ class TableView:
             max_rows = min(_MAX_PAGE_GROWTH * tested_count, affordable_rows + k, _MAX_PAGE_ROWS)
             page_rows = min(page_rows, max_rows)
 
-    def _read_hits(self, rows: bytes, may_block: bool) -> bytes:
-        """Return the encoded hits of `rows`."""
-        encoded, gaps = encode_hits(self._columns, rows)
+    def _find_page(
+        self, query: Query, row_count: int, interval: Interval, after: tuple[float, bytes]
+    ) -> Steps[bytes]:
+        self._add_work(0)
+        searcher, max_work = self._searcher, min(self._final_work - self.work, sys.maxsize)
+        arguments = query.vector, row_count, query.radius, interval, after, max_work
+        if isinstance(searcher, WideSearcher):
+            page = yield from searcher.iterate_search(*arguments)
+        else:
+            page = searcher.find_nearest_rows(*arguments)
+        self._add_work(searcher.get_work())
+        yield
+        return page or b""
+
+    def _test_page(self, page: bytes, matches: "_Matches", k: int, may_block: bool) -> Steps[None]:
+        """Add the rows of `page` that qualify to `matches`, until it has `k`."""
+        start, part_rows = 0, min(max(k, _MIN_PART_ROWS), _MAX_PART_ROWS)
+        while start < len(page) and len(matches.hits) < k:
+            part = page[start : start + part_rows * _HIT_BYTES]
+            encoded, gaps = encode_hits(self._columns, part, MAX_STEP_BYTES)
+            hit_count = len(part) // _HIT_BYTES
+            if not encoded:
+                part_rows = hit_count // 2  # Any one row fits.
+                continue
+            hit_data = self._read_hits(encoded, gaps, may_block)
+            work = yield from matches.add_hits(hit_data, hit_count, self._add_work)
+            self.work += work
+            start += len(part)
+            yield
+
+    def _read_hits(self, encoded: bytes, gaps: bytes, may_block: bool) -> bytes:
+        """Return the complete encoded hits for a result of `encode_hits`."""
         pending = PendingHits(self._segments, encoded, gaps) if gaps else None
         self._add_work(_COLD_READ_WORK * pending.missing_count if pending else 0)
         if pending is None:
@@ -175,33 +218,11 @@ class TableView:
             raise BlockingIOError
         return bytes(pending.encoded)
 
-    def search_next(self, queries: Iterable[Query], interval: Interval) -> list[FilteredHits]:
-        """Like `search`, for the first of `queries` and those after it that share its pass."""
-        shared: list[Query] = []
-        for query in queries:
-            is_plain = self._is_wide and query.is_plain
-            if not is_plain and not shared:
-                return [self.search(query, interval)]
-            hit_count = query.k + sum(earlier.k for earlier in shared)
-            if not is_plain or len(shared) == MAX_PASS_SEARCHES or (shared and hit_count > MAX_K):
-                break
-            self._check_query(query)
-            shared.append(query)
-        self._check_cancelled()
-        scope, searches = (self._unfiltered, self._is_cosine, self._rotation), []
-        for query in shared:
-            after = query.after or BEFORE_ALL_ROWS
-            search = WideSearch(*scope, query.vector, query.k, query.radius, interval, after)
-            searches.append(PendingSearch(search, self._segments, self._columns))
-        results = zip(shared, run_searches(searches), searches, strict=True)
-        return [
-            self._build_result(query, hits, pending.search.radius)
-            for query, hits, pending in results
-        ]
-
-    def _build_result(self, query: Query, encoded_hits: bytes, radius: float) -> FilteredHits:
+    def _build_result(
+        self, query: Query, encoded_hits: bytes, radius: float
+    ) -> Steps[FilteredHits]:
         if query.fields is not None:
-            hits = select_fields(HITS_DECODER.decode(encoded_hits), query.fields)
+            hits = yield from iterate_projection(HITS_DECODER.decode(encoded_hits), query.fields)
             encoded_hits = msgspec.msgpack.encode(hits)
             self.work += _PROJECTION_WORK * len(hits)
         return FilteredHits(encoded_hits, radius)
@@ -219,20 +240,15 @@ class TableView:
                 f"got {len(query.vector)} bytes and k={query.k}"
             )
 
-    def _check_cancelled(self) -> None:
-        if self.is_cancelled:
-            raise TimeoutError("the search was cancelled")
-
     def _add_work(self, work: int) -> None:
-        self._check_cancelled()
         self.work += work
         if self.work > self._final_work:
-            raise _WorkLimitError
+            raise WorkLimitError
 
-    def _use_filter(self, query: Query, may_block: bool) -> None:
+    def _use_filter(self, query: Query, may_block: bool) -> Steps[None]:
         if query.filter is not self._filter and query.filter != self._filter:
             budget = self._compute_block_budget(query.k) if query.filter else 0
-            skipped_work = self._narrow_segments(query.filter, budget, may_block)
+            skipped_work = yield from self._narrow_segments(query.filter, budget, may_block)
             self._lookup_due_work = self.work + skipped_work if skipped_work else sys.maxsize
 
     def _compute_block_budget(self, k: int) -> int:
@@ -247,7 +263,7 @@ class TableView:
         row_work += 0 if self._segments[0].is_resident else _COLD_READ_WORK
         return math.isqrt(k * row_count * row_work // (_POSTINGS_PER_BLOCK * BLOCK_WORK))
 
-    def _narrow_segments(self, clauses: Filter, block_budget: int, may_block: bool) -> int:
+    def _narrow_segments(self, clauses: Filter, block_budget: int, may_block: bool) -> Steps[int]:
         """Search only rows that may satisfy `clauses`. Return the work to exclude more of them."""
         filtered, unindexed, skipped_work = list(self._unfiltered), [], 0
         total_rows = sum(len(segment.states) for segment in self._segments)
@@ -256,17 +272,18 @@ class TableView:
             if (row_count := len(segment.states)) >= MIN_INDEXED_ROWS:
                 budget = block_budget * row_count // total_rows
                 lookup = RowLookup(segment, budget, may_block, self._add_work)
-                filtered[index] = lookup.narrow_segment(filtered[index], clauses)
+                filtered[index] = yield from lookup.narrow_segment(filtered[index], clauses)
                 skipped_work += lookup.skipped_work
                 listed_rows, narrowed_rows = filtered[index].listed_rows, narrowed_rows + row_count
                 listed_count += 0 if listed_rows is None else len(listed_rows)
                 work = self.work - first_work + _LISTED_ROW_WORK * listed_count
                 if first_work + work * total_rows // narrowed_rows > self._final_work:
-                    raise _WorkLimitError  # The other segments will be alike, so waste no more.
+                    raise WorkLimitError  # The other segments will be alike, so waste no more.
                 if lookup.needed_index:
                     unindexed.append(segment)
-                    build_work = segment.payload_bytes // _BUILD_BYTES_PER_WORK
-                    skipped_work += int(_BUILD_WAIT_SHARE * build_work)
+                    if not lacks_index(segment, must_be_large=True):
+                        build_work = segment.payload_bytes // _BUILD_BYTES_PER_WORK
+                        skipped_work += int(_BUILD_WAIT_SHARE * build_work)
         self._filter, self._filtered, self._unindexed_segments = clauses, filtered, unindexed
         self._searcher = self._create_searcher()
         return skipped_work
@@ -281,15 +298,16 @@ class _Matches:
         self._sources: set[bytes] = set()
         self._value_bytes = 0
 
-    def add_hits(self, hit_data: bytes, hit_count: int, add_work: Callable[[int], None]) -> int:
+    def add_hits(
+        self, hit_data: bytes, hit_count: int, add_work: Callable[[int], None]
+    ) -> Steps[int]:
         """Test the encoded hits, which follow all earlier ones.
 
         `add_work` gets the filter's work in advance. Return the other work.
         """
         query, work = self._query, _PAYLOAD_WORK * hit_count
-        is_match = match_hits(
-            query.filter, hit_data, np.ones(hit_count, np.bool_), add_work
-        ).tolist()
+        is_tested = np.ones(hit_count, np.bool_)
+        is_match = (yield from match_hits(query.filter, hit_data, is_tested, add_work)).tolist()
         if not any(is_match):
             return work
         hits = HITS_DECODER.decode(hit_data)

@@ -58,6 +58,12 @@ class FieldSearchRequest(SearchRequest, gc=False):
     fields: tuple[str, ...] | None = None  # As in a `Query`.
 
 
+class ClientSearchRequest(FieldSearchRequest, gc=False):
+    """From protocol version 7 on, which decodes the two others as this too."""
+
+    client_id: int = 0  # As in a `SelectRequest`. With 0, the caller counts as the client.
+
+
 class SearchReply(msgspec.Struct, array_like=True, tag=1, gc=False):
     interval: Interval | None  # The requested keys that `hits` is exact for; None means all.
     hits: list[RawHit]  # Ascending.
@@ -74,7 +80,7 @@ class SelectRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True)
     version: tuple[int, int]  # The `version[:2]` of the record that the coordinator routed by.
     timeout: float
     is_quorum_read: bool = False
-    client_id: int = 0  # A hash of the client's token id or address.
+    client_id: int = 0  # A short hash of the client's token id or address.
 
 
 class SelectReply(msgspec.Struct, array_like=True, tag=1):
@@ -285,7 +291,7 @@ CONGESTION_MESSAGE = "the range gets more writes than it can commit before this 
 WriteResult = WriteReply | DeadlinePassed | Redirect
 
 SEARCH: Method[SearchRequest, SearchReply | Redirect] = Method(
-    20, FieldSearchRequest, SearchReply | Redirect, may_forward=True
+    20, ClientSearchRequest, SearchReply | Redirect, may_forward=True
 )
 # Its reply has b"" for a query that must wait for a pending write.
 SELECT_OR_SKIP: Method[SelectRequest, SelectReply | Redirect] = Method(

@@ -130,6 +130,12 @@ class Compactor:
         self._is_paused, self._finished_policy = False, None
         self.check_table()
 
+    def request_indexes(self) -> None:
+        """Start to build the missing field indexes now, and not at the next periodic check."""
+        if not self._is_filter_recent():
+            self._filter_time = self._runtime.get_time()
+            self.check_table()
+
     def check_idle_table(self) -> None:
         """Called every few seconds: merge more thoroughly as the writes slow down."""
         table = self._get_table()

@@ -146,6 +146,9 @@ class Replica:
         query_rate = record.load.query_rate if record else 0.0
         return self._compactor.has_bulk_writes and query_rate < MAX_LOADING_QUERY_RATE
 
+    def request_indexes(self) -> None:
+        self._compactor.request_indexes()
+
     def has_spare_space(self) -> bool:
         """Return whether the reserves of disk and memory are both unused."""
         return not (self.space.warning.message or self.space.memory_warning.message)

@@ -25,7 +25,6 @@ from topicring.protocol.replica_messages import (
     CountRequest,
     DeletionCheckReply,
     DeletionCheckRequest,
-    FieldSearchRequest,
     Landmarks,
     LogPosition,
     MarkerReply,
@@ -53,11 +52,11 @@ from topicring.replica.reads.freshness import (
     read_acknowledged,
     read_fresh,
 )
+from topicring.replica.reads.frozen_search import FrozenSearchService
 from topicring.replica.reads.landmarks import LandmarkBuilder
 from topicring.replica.reads.publishers import PublisherCounter
 from topicring.replica.reads.scans import scan_table
-from topicring.replica.reads.search import attempt_search, restrict_reply
-from topicring.replica.reads.wide_search import WideSearchService
+from topicring.replica.reads.search import attempt_search
 from topicring.replica.replica import Replica
 from topicring.replica.row_repair import FETCH_ROWS, MAX_REPLY_BYTES, encode_readable_rows
 from topicring.replica.space import REPORT_LOW_SPACE, REPORT_SPARE_BYTES
@@ -84,9 +83,7 @@ class ReplicaService:
         self._counters = context.counters
         self._landmark_builder = LandmarkBuilder(context)
         self._filtered_searches = FilteredSearchService(context)
-        self._wide_searches = (
-            WideSearchService(context.runtime) if context.manifest.is_wide else None
-        )
+        self._frozen_searches = FrozenSearchService(context.runtime)
         self._publisher_counter = PublisherCounter(context.runtime)
         context.endpoint.register(SEARCH, self._handle_search)
         context.endpoint.register(SELECT_OR_SKIP, self._handle_filtered_search)
@@ -128,9 +125,6 @@ class ReplicaService:
     def _handle_search(
         self, request: SearchRequest, sender: Sender
     ) -> SearchReply | Redirect | Awaitable[SearchReply | Redirect]:
-        if type(request) is FieldSearchRequest and (fields := request.fields) is not None:
-            request.fields = None
-            return restrict_reply(self._handle_search(request, sender), fields)
         replica = self.replica
         if replica is None:
             return self._redirect_to_owners(request.interval)
@@ -139,12 +133,11 @@ class ReplicaService:
             check_reply_backlog(self._context, replica, sender.peer, request.k, request.timeout)
         self._counters.search_count += 1
         replica.search_meter.count_search()
-        if self._wide_searches is not None:
-            return self._wide_searches.search(replica, request)
         result = read_fresh(replica, request, attempt_search)
-        if type(result) is SearchReply:
+        if type(result) is SearchReply and getattr(request, "fields", None) is None:
             return result
-        return complete_reply(self._context.runtime, result, request.timeout)
+        client_id = getattr(request, "client_id", 0) or sender.peer.name
+        return self._frozen_searches.complete_search(replica, request, client_id, result)
 
     def _handle_filtered_search(
         self, request: SelectRequest, sender: Sender

@@ -14,7 +14,6 @@ import numpy as np
 
 from tests.support.fake_coordinator import get_elapsed_time, run_in_virtual_time
 from tests.support.fake_peer import FakeCoordinator
-from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.runtime import SimulatedRuntime
 from topicring.coordinator.admission import estimate_write
 from topicring.coordinator.search import QueryAnswer
@@ -60,7 +59,6 @@ async def run_iterations(count):
         await asyncio.sleep(0)
 
 
-@mark_open_bug("10.221: all texts of a batch enter the encoder's one FIFO queue")
 def test_text_query_takes_turns_with_another_clients_batch(verifier, monkeypatch):
     embedded_texts, may_embed = [], threading.Event()
 
@@ -86,10 +84,9 @@ def test_text_query_takes_turns_with_another_clients_batch(verifier, monkeypatch
     monkeypatch.setattr("topicring.server.text_embedding.load_encoder", lambda _: encoder)
     may_embed.set()
     asyncio.run(send_queries())
-    assert embedded_texts.index("single") <= 4, "open bug"
+    assert embedded_texts.index("single") <= 4
 
 
-@mark_open_bug("10.225: the count of facets has no deadline")
 @run_in_virtual_time
 async def test_count_of_facets_ends_at_the_timeout(verifier):
     handlers = Handlers(SimulatedRuntime(asyncio.get_running_loop()), verifier)
@@ -100,7 +97,7 @@ async def test_count_of_facets_ends_at_the_timeout(verifier):
     body = {"vector": [0, 0, 0], "k": len(hits), "facets": ["source"]}
     with contextlib.suppress(OverloadedError):
         await handlers.post_request("alice", "/v1/facets", body, timeout=3.0)
-    assert get_elapsed_time() <= 3.5, "open bug"
+    assert get_elapsed_time() <= 3.5
 
 
 def build_batch_body(row_count):

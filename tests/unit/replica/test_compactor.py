@@ -182,3 +182,11 @@ async def test_standby_member_merges_for_searches_only_once_it_has_served_many()
         compactor.check_idle_table()
         await run_tasks()
         assert len(table._segments) == segment_count
+
+
+async def test_first_costly_filter_starts_the_build_without_a_periodic_check():
+    table = tables.build_table([{"text": "x" * 1000}] * 9000)
+    table.freeze_view()  # Flushes the rows into a segment.
+    create_compactor(FailingRuntime(), table).request_indexes()
+    await run_tasks()
+    assert not table.find_unindexed_segment(must_be_large=True)

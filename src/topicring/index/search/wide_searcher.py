@@ -2,7 +2,8 @@
 
 Everything here blocks. No bound excludes a block at this width, so a search first scans the blocks
 with the nearest centroids, to shrink its radius, and then all others in memory order. Searches of
-one *pass* take turns on each span of blocks, while it is in the cache.
+one *pass* take turns on each span of blocks, while it is in the cache. A search that must read
+many rows is *costly*: it leaves its pass, so that it delays no other.
 """
 
 import functools
@@ -25,6 +26,7 @@ from topicring.index.search.searcher import BEFORE_ALL_ROWS, HIT_DTYPE, SearchSe
 from topicring.index.search.wide_layout import BLOCK_ROWS, STAGE_AXES
 from topicring.index.search.wide_scan import CANDIDATE_DTYPE, TERM_COUNT
 from topicring.model.vectors import MAX_MAGNITUDE
+from topicring.runtime.scheduler import Steps, finish_steps
 
 SPAN_BLOCKS = 96  # About 1.5 MB is read of them.
 _FIRST_SHELL_BLOCKS = 4
@@ -34,6 +36,7 @@ _SEED_BLOCKS = 32
 _MAX_WAITING_BYTES = 8192 * CANDIDATE_DTYPE.itemsize
 _MAX_READ_ROWS = 1024
 _MIN_FINAL_READ_ROWS = 256
+MAX_SHARED_READ_ROWS = 512
 _SPARSE_SHARE = 0.25
 _SQUARE_MARGIN = 1 + 2.0**-40
 # In the units of `Searcher.get_work`.
@@ -74,7 +77,7 @@ def _is_query_valid(vector: bytes) -> bool:
 
 
 class WideSearch:
-    """One query on segments that no other thread changes. `run_pass` executes it."""
+    """One query on segments that no other thread changes. `iterate_steps` executes it."""
 
     def __init__(
         self,
@@ -101,7 +104,12 @@ class WideSearch:
         self._k, self._interval, self._after = k, interval, after
         self._hits: list[tuple[float, bytes, int, int]] = []  # With the segment and the row.
         self._candidates = b""
+        self._read_count = 0
         self._scanned_square = -math.inf  # The blocks up to this |c - z|^2 have been scanned.
+
+    @property
+    def is_costly(self) -> bool:
+        return self._read_count > MAX_SHARED_READ_ROWS
 
     def cancel(self) -> None:
         """End the search early, and without hits. Any thread may call this."""
@@ -114,8 +122,20 @@ class WideSearch:
         hits = [(distance, segment, row) for distance, _, segment, row in self._hits]
         return np.array(hits, HIT_DTYPE).tobytes()
 
-    def start(self) -> None:
-        """Prepare the query, and scan the nearest blocks."""
+    def iterate_steps(self) -> Steps[None]:
+        """Until the search is costly, a step is a span, so that those of a pass stay together."""
+        squares = self._prepare_targets()
+        if not (yield from self._scan_nearest_blocks(np.sort(squares))):
+            shell = self._scanned_square, math.inf
+            for index, target in enumerate(self._targets):
+                for first in range(0, len(target.centroid_squares), SPAN_BLOCKS):
+                    yield
+                    lowest = self._scan_blocks(index, (first, first + SPAN_BLOCKS), shell)
+                    yield from self._check_likely_hits(lowest)
+        yield from self._check_candidates(is_final=True)
+
+    def _prepare_targets(self) -> NDArray[np.float32]:
+        """Return the |c - z|^2 of all blocks."""
         stage_count = -(-len(self._vector) // (4 * STAGE_AXES))
         rounded = np.empty(stage_count * STAGE_AXES, np.float32)
         self._terms = np.empty((stage_count, TERM_COUNT))
@@ -130,7 +150,7 @@ class WideSearch:
             )
             states, is_sparse = self._restrict_states(segment)
             self._targets.append(_Target(segment.structure, states, is_sparse, own_squares, lowest))
-        self._scan_nearest_blocks(np.sort(squares))
+        return squares
 
     def _restrict_states(self, segment: SearchSegment) -> tuple[NDArray[np.uint8], bool]:
         """Return the states of the rows to search, and whether those are sparse."""
@@ -143,8 +163,11 @@ class WideSearch:
             states[kept] = segment.states[kept]
         return states, int(np.count_nonzero(states)) < _SPARSE_SHARE * len(states)
 
-    def _scan_nearest_blocks(self, squares: NDArray[np.float32]) -> None:
-        """Scan growing *shells* of the blocks, whose ascending |c - z|^2 are `squares`."""
+    def _scan_nearest_blocks(self, squares: NDArray[np.float32]) -> Steps[bool]:
+        """Scan growing *shells* of the blocks, whose ascending |c - z|^2 are `squares`.
+
+        Return whether that has left no block.
+        """
         count, step = 0, _FIRST_SHELL_BLOCKS + 2 * self._k // BLOCK_ROWS
         while count < min(len(squares), _SEED_BLOCKS):
             count, step = min(count + step, len(squares)), min(_SHELL_GROWTH * step, SPAN_BLOCKS)
@@ -154,17 +177,8 @@ class WideSearch:
                     span = 0, len(target.centroid_squares)
                     lowest = min(lowest, self._scan_blocks(index, span, shell))
             self._scanned_square = shell[1]
-            self._check_likely_hits(lowest)
-        self._is_scanned = count == len(squares)
-
-    def scan_span(self, index: int, span: tuple[int, int]) -> None:
-        """Scan the blocks of segment `index` in `span` that `start` has left."""
-        if not self._is_scanned:
-            shell = self._scanned_square, math.inf
-            self._check_likely_hits(self._scan_blocks(index, span, shell))
-
-    def finish(self) -> None:
-        self._check_candidates(is_final=True)
+            yield from self._check_likely_hits(lowest)
+        return count == len(squares)
 
     def _scan_blocks(self, index: int, span: tuple[int, int], shell: tuple[float, float]) -> float:
         """Add the candidates of some blocks of a segment, and return their lowest estimate."""
@@ -187,12 +201,12 @@ class WideSearch:
     def _compute_square_radius(self) -> float:
         return self.radius * (2 if self._is_cosine else self.radius) * _SQUARE_MARGIN
 
-    def _check_likely_hits(self, lowest_estimate: float) -> None:
+    def _check_likely_hits(self, lowest_estimate: float) -> Steps[None]:
         is_full = len(self._candidates) > _MAX_WAITING_BYTES
         if is_full or lowest_estimate < self._compute_square_radius():
-            self._check_candidates(is_final=is_full)
+            yield from self._check_candidates(is_final=is_full)
 
-    def _check_candidates(self, is_final: bool) -> None:
+    def _check_candidates(self, is_final: bool) -> Steps[None]:
         """Read candidates in batches, lowest estimate first: all, or while they are likely hits."""
         max_count = max(self._k, _MIN_FINAL_READ_ROWS if is_final else 0)
         while self._candidates and self.work <= self._max_work:
@@ -203,6 +217,9 @@ class WideSearch:
             )
             if not batch:
                 break
+            self._read_count += len(batch) // _CANDIDATE_ROW.size
+            if self.is_costly:
+                yield
             self._check_rows(batch)
             max_count *= 2
 
@@ -229,24 +246,8 @@ class WideSearch:
             self.radius = hits[-1][0]
 
 
-def run_pass(searches: Sequence[WideSearch]) -> None:
-    """Execute `searches`. Each has its own segments, and shares the reads of those in common."""
-    users: dict[int, list[tuple[WideSearch, int]]] = {}
-    for search in searches:
-        search.start()
-        for index, segment in enumerate(search.segments):
-            users.setdefault(id(segment.structure), []).append((search, index))
-    for pairs in users.values():
-        search, index = pairs[0]
-        for first in range(0, -(-len(search.segments[index].keys) // BLOCK_ROWS), SPAN_BLOCKS):
-            for search, index in pairs:
-                search.scan_span(index, (first, first + SPAN_BLOCKS))
-    for search in searches:
-        search.finish()
-
-
 class WideSearcher:
-    """Has the interface of `Searcher`, and runs each search as a pass of its own."""
+    """Has the interface of `Searcher`, and runs each search outside any pass."""
 
     def __init__(
         self, segments: Iterable[SearchSegment], is_cosine: bool, rotation: Rotation | None
@@ -255,7 +256,10 @@ class WideSearcher:
         self._work = 0
 
     def find_nearest_rows(self, *arguments: Any) -> bytes | None:
-        run_pass([search := self.create_search(*arguments)])
+        return finish_steps(self.iterate_search(*arguments))
+
+    def iterate_search(self, *arguments: Any) -> Steps[bytes | None]:
+        yield from (search := self.create_search(*arguments)).iterate_steps()
         self._work = search.work
         return search.encode_hits()
 

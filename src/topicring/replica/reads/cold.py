@@ -50,21 +50,25 @@ def complete_reply(
     result: Reply | Redirect | ColdReply[Reply] | Awaitable[Reply | Redirect | ColdReply[Reply]],
     timeout: float,
 ) -> Reply | Redirect | Awaitable[Reply | Redirect]:
-    """Return the result of `read_fresh`, with an awaitable of the reply for a `ColdReply`."""
+    """Return the result of `read_fresh`, with an awaitable of the reply for a `ColdReply`.
+
+    `timeout` is what remains of the call's.
+    """
     if isinstance(result, (SearchReply, ScanReply, Redirect)):
         return result
     if isinstance(result, ColdReply):
-        return _load_reply(runtime, result, timeout)
+        return _load_reply(runtime, result, TIMEOUT_SHARE * timeout)
     return _complete_later(runtime, result, timeout)
 
 
 async def _complete_later(
     runtime: Runtime, result: Awaitable[Reply | Redirect | ColdReply[Reply]], timeout: float
 ) -> Reply | Redirect:
+    expiry = runtime.get_time() + timeout
     cold = await result
     if not isinstance(cold, ColdReply):
         return cold
-    return await _load_reply(runtime, cold, timeout)
+    return await _load_reply(runtime, cold, TIMEOUT_SHARE * (expiry - runtime.get_time()))
 
 
 def _load_reply(runtime: Runtime, cold: ColdReply[Reply], timeout: float) -> asyncio.Future[Reply]:

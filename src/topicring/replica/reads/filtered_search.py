@@ -1,15 +1,16 @@
 """Serves batches, and queries with options, without holding the event loop.
 
 A single query gets two slices of work in its handler. Anything longer runs on a frozen view of the
-table: in slices, or in a worker thread if one query alone exceeds a slice. A view's radii are not
-known when it is taken, so it first waits briefly for every pending write. If one takes longer, the
-queries are searched without it, and only those whose hits it could change wait further.
+table, in the turns of a `FairScheduler`: on the event loop, or in a worker thread if one query
+alone exceeds a slice. A view's radii are not known when it is taken, so it first waits briefly for
+every pending write. If one takes longer, the queries are searched without it, and only those whose
+hits it could change wait further.
 """
 
 import asyncio
 import functools
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -33,6 +34,7 @@ from topicring.replica.reads.freshness import read_fresh
 from topicring.replica.reads.search import find_scope, may_change_hits
 from topicring.replica.replica import Replica
 from topicring.replica.state.pending import PendingCommands
+from topicring.runtime.scheduler import FairScheduler, Job
 from topicring.runtime.tasks import cancel_tasks
 from topicring.storage.errors import CorruptDataError, DiskFailedError
 
@@ -42,9 +44,6 @@ SLICE_WORK = 30_000
 HANDLER_SLICE_COUNT = 2
 # Each view holds a byte for each row, and keeps merged segments from being freed.
 MAX_VIEW_COUNT = 32
-RESERVED_VIEW_COUNT = 4  # These count as free only for a client that holds none.
-# A client gets another view while it holds under this multiple of the free ones: 23 if it is alone.
-CLIENT_SHARE_FACTOR = 4
 # The coordinator asks again for the queries that do not fit.
 MAX_REPLY_BYTES = 4 << 20
 # The unfinished replies of all views take at most this share of the memory budget for requests.
@@ -70,25 +69,16 @@ class DeferredFilteredSearch:
         self.reply.hits.append(b"" if is_skipped else filtered_hits.encoded_hits)
 
 
-@dataclass(slots=True)
-class _ClientState:
-    view_count: int = 0
-    # Only one search of each client waits for the worker thread, so that clients take turns.
-    worker_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
-
-
 _Attempted = SelectReply | Redirect | DeferredFilteredSearch
 
 
 class FilteredSearchService:
     def __init__(self, context: ReplicaContext) -> None:
         self._runtime = context.runtime
-        self._store = context.disk.files
         self._overload = context.endpoint.overload
-        self._view_count = 0
-        self._clients: dict[int, _ClientState] = {}  # Those that hold views.
-        self._slice_lock = asyncio.Lock()  # One slice for each iteration of the event loop.
-        self._worker_lock = asyncio.Lock()  # The lag is checked just before each search.
+        self._scheduler = FairScheduler(
+            self._runtime.get_time, lambda function: self._runtime.run_at_low_priority(function)
+        )
 
     def select_hits(
         self, replica: Replica, request: SelectRequest
@@ -155,8 +145,9 @@ class FilteredSearchService:
         writes = [command for command in pending if isinstance(command, Write)]
         if writes and waits_for_writes:
             return None
-        view = state.table.freeze_view(self._store)
-        view.may_build_large = replica.has_spare_space()
+        if state.table.is_filtered:
+            replica.request_indexes()
+        view = state.table.freeze_view()
         pending = PendingCommands(writes)  # A frozen copy.
 
         def is_affected(vector: bytes, filtered_hits: FilteredHits) -> bool:
@@ -178,21 +169,11 @@ class FilteredSearchService:
             result = await result
         if not isinstance(result, DeferredFilteredSearch):
             return result
-        client_id = request.client_id
-        client = self._clients.get(client_id) or _ClientState()
-        limit = MAX_VIEW_COUNT - (RESERVED_VIEW_COUNT if client.view_count else 0)
-        if client.view_count >= CLIENT_SHARE_FACTOR * (limit - self._view_count):
-            raise OverloadedError(
-                f"{self._view_count} batches or costly queries are in progress, "
-                f"{client.view_count} of them from this client"
-            )
-        self._clients[client_id] = client
-        client.view_count += 1
-        self._view_count += 1
+        self._scheduler.check_job_limit(request.client_id, MAX_VIEW_COUNT)
         try:
             async with asyncio.timeout(deadline - self._runtime.get_time()):
-                with result.meter.time_search():
-                    await self._search_view(request, result)
+                with self._scheduler.open_job(request.client_id) as job, result.meter.time_search():
+                    await self._search_view(request, result, job)
         except TimeoutError:
             if not result.reply.hits:
                 raise OverloadedError(
@@ -200,41 +181,36 @@ class FilteredSearchService:
                 ) from None
         except (CorruptDataError, DiskFailedError) as error:
             raise convert_disk_error(error) from error
-        finally:
-            self._view_count -= 1
-            client.view_count -= 1
-            if not client.view_count:
-                del self._clients[client_id]
-            result.view.is_cancelled = True
         result.reply.lease = result.lease
         return result.reply
 
-    async def _search_view(self, request: SelectRequest, deferred: DeferredFilteredSearch) -> None:
+    async def _search_view(
+        self, request: SelectRequest, deferred: DeferredFilteredSearch, job: Job
+    ) -> None:
         view, interval, hits = deferred.view, deferred.interval, deferred.reply.hits
         byte_count = 0
         while len(hits) < len(request.queries) and byte_count < self._get_max_reply_bytes():
             first = len(hits)
-            if len(request.queries) == 1 or not await self._search_slice(request, deferred):
+            if len(request.queries) == 1 or not await self._search_slice(request, deferred, job):
                 indices = range(len(hits), len(request.queries))
                 queries = (_restore_query(request, index) for index in indices)
-                search = functools.partial(view.search_next, queries, interval)
-                async with self._clients[request.client_id].worker_lock, self._worker_lock:
-                    await self._wait_for_spare_cpu()
-                    results = await self._runtime.run_at_low_priority(search)
-                for result in results:
+                steps = view.iterate_next_searches(queries, interval)
+                for result in await self._scheduler.run_steps(job, steps, self._wait_for_spare_cpu):
                     deferred.add_hits(_restore_query(request, len(hits)), result)
             byte_count += sum(map(len, hits[first:]))
 
     def _get_max_reply_bytes(self) -> float:
         shared_bytes = UNFINISHED_REPLY_SHARE * self._runtime.memory_budget.request_limit
-        return min(MAX_REPLY_BYTES, shared_bytes / self._view_count)
+        return min(MAX_REPLY_BYTES, shared_bytes / self._scheduler.job_count)
 
-    async def _search_slice(self, request: SelectRequest, deferred: DeferredFilteredSearch) -> bool:
+    async def _search_slice(
+        self, request: SelectRequest, deferred: DeferredFilteredSearch, job: Job
+    ) -> bool:
         """Answer the next queries. Return False if that stops at one which exceeds a slice."""
         view, hits = deferred.view, deferred.reply.hits
-        async with self._slice_lock:
-            await asyncio.sleep(0)
-            await self._wait_for_spare_cpu()
+        await self._wait_for_spare_cpu()
+        async with self._scheduler.take_turn(job):
+            await asyncio.sleep(0)  # One slice for each iteration of the event loop.
             final_work = view.work + SLICE_WORK
             while len(hits) < len(request.queries) and view.work < final_work:
                 query = _restore_query(request, len(hits))

@@ -3,15 +3,20 @@
 import functools
 import operator
 from collections.abc import Awaitable
+from dataclasses import dataclass
 
 import msgspec
 
 from topicring.curve.interval import Interval
 from topicring.index.hits import NO_HITS, PendingHits
+from topicring.index.pending_search import PendingSearch
+from topicring.index.view import MAX_STEP_BYTES, TableView, WorkLimitError
 from topicring.model.descriptor import select_fields
 from topicring.model.ring import RangeRecord
+from topicring.protocol.commands import Write
 from topicring.protocol.replica_messages import (
     HITS_DECODER,
+    LeaseClaim,
     RawHit,
     Redirect,
     SearchReply,
@@ -23,14 +28,36 @@ from topicring.replica.replica import Replica
 from topicring.replica.state.pending import PendingCommands
 from topicring.replica.state.range_state import RangeState
 
+# In the units of `index.view`: about 2 ms. A search beyond it starts again in a thread.
+MAX_HANDLER_WORK = 100_000
+
 _get_key = operator.itemgetter(1)
+
+
+@dataclass(slots=True)
+class FrozenSearch:
+    """Stands for a reply whose search must still run, on rows that no later write changes."""
+
+    rows: PendingSearch | TableView  # For wide vectors, or short ones.
+    interval: Interval
+    answered: Interval | None
+    records: tuple[RangeRecord, ...]
+    writes: PendingCommands  # Those that were pending.
+    lease: LeaseClaim | None = None
+
+    def build_reply(self, encoded_hits: bytes) -> SearchReply:
+        reply = _build_reply(self.answered, encoded_hits, self.records)
+        reply.lease = self.lease
+        return reply
 
 
 def attempt_search(
     replica: Replica, request: SearchRequest, pending: PendingCommands
-) -> SearchReply | ColdReply[SearchReply] | Redirect | None:
+) -> SearchReply | ColdReply[SearchReply] | FrozenSearch | Redirect | None:
     """The `ReadAttempt` of a query without a filter."""
     state, answered = replica.machine.state, None
+    if state.table.is_wide:
+        return freeze_search(replica, request, pending)
     interval = state.interval
     records: tuple[RangeRecord, ...] = ()
     # Nearly every request names exactly the keys and the version that this replica has.
@@ -47,7 +74,12 @@ def attempt_search(
         if interval is None:
             return Redirect(records)
         answered = None if interval == request.interval else interval
-    result = state.table.search_encoded(request.vector, request.k, request.radius, interval)
+    try:
+        result = state.table.search_encoded(
+            request.vector, request.k, request.radius, interval, MAX_HANDLER_WORK, MAX_STEP_BYTES
+        )
+    except WorkLimitError:
+        return freeze_search(replica, request, pending)
     if result is NO_HITS:
         if pending and may_change_hits(state, pending, request.vector, [], request.radius):
             return None
@@ -63,6 +95,30 @@ def attempt_search(
     load = functools.partial(_load_reply, answered, result, records)
     try_load = functools.partial(_try_load_reply, answered, result, records)
     return ColdReply(load, len(encoded), try_load if result.is_in_flight else None)
+
+
+def freeze_search(
+    replica: Replica,
+    request: SearchRequest,
+    pending: PendingCommands,
+    previous: tuple[list[RawHit], float] | None = None,
+) -> FrozenSearch | Redirect | None:
+    """A `ReadAttempt`. The hits and the radius of a `previous` one predict which writes matter."""
+    version, table = (request.generation, request.configuration_index), replica.state.table
+    interval, records = find_scope(replica, request.interval, version, pending)
+    if interval is None:
+        return Redirect(records)
+    writes = PendingCommands(command for command in pending if isinstance(command, Write))
+    if previous and may_change_hits(replica.state, writes, request.vector, *previous):
+        return None
+    arguments = request.vector, request.k, request.radius, interval
+    rows = table.freeze_search(*arguments) if table.is_wide else table.freeze_view()
+    answered = None if interval == request.interval else interval
+    return FrozenSearch(rows, interval, answered, records, writes)
+
+
+def get_fields(request: SearchRequest) -> tuple[str, ...] | None:
+    return getattr(request, "fields", None)
 
 
 def restrict_reply(

@@ -17,12 +17,18 @@ from topicring.model import api
 from topicring.model.api import describe_interval
 from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import parse_id, select_fields
-from topicring.model.errors import InvalidRequestError, TooLargeError, TopicringError
+from topicring.model.errors import (
+    InvalidRequestError,
+    OverloadedError,
+    TooLargeError,
+    TopicringError,
+)
 from topicring.model.filters import MAX_FILTER_BYTES, Filter, compile_filter, parse_field
 from topicring.model.json_text import check_unique_keys, parse_exact_number
 from topicring.model.manifest import Manifest
 from topicring.model.query import ClientQuery
 from topicring.model.vectors import encode_vector
+from topicring.runtime.scheduler import Job
 from topicring.runtime.tasks import cancel_tasks, gather_results
 from topicring.server.http.bodies import Body
 from topicring.server.http.decoding import BatchDecoder, decode_body
@@ -56,8 +62,8 @@ SLICE_QUERY_COUNT = 32
 SLICE_HIT_COUNT = 1_000
 # The share of its timeout for which a batch's searches wait for its other `like` lookups.
 LOOKUP_WAIT_SHARE = 1 / 8
-# A request without `timeout_ms` waits this long for the peer's first load of the encoder.
-ENCODER_LOAD_TIMEOUT = 60.0
+# A search with an unreachable range ends only at the deadline, and its hits are still counted.
+MIN_FACET_COUNT_TIME = 0.25
 
 _QUERY_DECODER = msgspec.json.Decoder(api.QueryRequest, float_hook=parse_exact_number)
 _FACET_DECODER = msgspec.json.Decoder(api.FacetRequest, float_hook=parse_exact_number)
@@ -293,7 +299,7 @@ class QueryHandlers:
     async def _answer_query(self, call: RoutedRequest) -> Response:
         """Return the exact k nearest descriptors that qualify."""
         request = call.decoded_body or decode_body(_QUERY_DECODER, call.body)
-        query = await self._prepare_query(request, call, _FilterCompiler())
+        query = await self._prepare_single_query(request, call)
         answer = await self._coordinator.query(query, call.get_timeout(), call.ticket)
         return Response(self._encode_answer(request, answer, not request.has_options()))
 
@@ -307,18 +313,27 @@ class QueryHandlers:
         k = request.k or (api.DEFAULT_K if request.max_distance is None else api.MAX_FACET_HITS + 1)
         options = request.vector, request.like, k, False, request.filter, None, request.max_distance
         query_request = api.QueryRequest(*options, text=request.text, max_ranges=request.max_ranges)
-        query = await self._prepare_query(query_request, call, _FilterCompiler())
+        query = await self._prepare_single_query(query_request, call)
         query = replace(query, facets=fields)
         answer = await self._coordinator.query(query, call.get_timeout(), call.ticket)
         self._metrics.record_query(None, answer.has_failed_range)
         yield_to_queries = self._coordinator.admission.yield_to_queries
-        return Response(await encode_facets(names, answer, yield_to_queries, call.get_memory()))
+        try:
+            async with asyncio.timeout(max(call.get_timeout(), MIN_FACET_COUNT_TIME)):
+                body = await encode_facets(names, answer, yield_to_queries, call.get_memory())
+        except TimeoutError:
+            raise OverloadedError(
+                f"the values of {len(answer.hits)} results were not counted in "
+                f"{call.full_timeout:.3g} s; raise timeout_ms, or lower k or max_distance"
+            ) from None
+        return Response(body)
 
     async def _answer_batch(self, call: RoutedRequest) -> Response:
         """Answer up to 1,000 queries, each on its own terms."""
         admission = self._coordinator.admission
         requests = await self._decode_batch(call.body)
-        results = await self._search_batch(requests, call)
+        with self._embedder.scheduler.open_job(call.client) as encoder_job:
+            results = await self._search_batch(requests, call, encoder_job)
         parts: list[bytes] = []
         hit_count, status = 0, 200
         for request, result in zip(requests, results, strict=True):
@@ -339,7 +354,7 @@ class QueryHandlers:
         return Response(b'{"answers":[', status, parts=[*parts[:-1], b"]}"])
 
     async def _search_batch(
-        self, requests: list[api.QueryRequest], call: RoutedRequest
+        self, requests: list[api.QueryRequest], call: RoutedRequest, encoder_job: Job
     ) -> list[QueryAnswer | TopicringError]:
         """Search together the queries whose vectors are known. Those of slow lookups follow."""
         compiler, lookup_timeout = _FilterCompiler(), LOOKUP_WAIT_SHARE * call.get_timeout()
@@ -350,7 +365,9 @@ class QueryHandlers:
 
         async def prepare_query(index: int) -> None:
             try:
-                ready[index] = await self._prepare_query(requests[index], call, compiler)
+                ready[index] = await self._prepare_query(
+                    requests[index], call, compiler, encoder_job
+                )
             except TopicringError as error:
                 results[index] = error
 
@@ -400,14 +417,26 @@ class QueryHandlers:
             )
         return requests
 
+    async def _prepare_single_query(
+        self, request: api.QueryRequest, call: RoutedRequest
+    ) -> ClientQuery:
+        with self._embedder.scheduler.open_job(call.client) as encoder_job:
+            return await self._prepare_query(request, call, _FilterCompiler(), encoder_job)
+
     async def _prepare_query(
-        self, request: api.QueryRequest, call: RoutedRequest, compiler: _FilterCompiler
+        self,
+        request: api.QueryRequest,
+        call: RoutedRequest,
+        compiler: _FilterCompiler,
+        encoder_job: Job,
     ) -> ClientQuery:
         """Validate the options first, because the vector may take a lookup or the encoder."""
         query = _build_query(request, b"", compiler.compile_filter(request.filter))
-        return replace(query, vector=await self._resolve_vector(request, call))
+        return replace(query, vector=await self._resolve_vector(request, call, encoder_job))
 
-    async def _resolve_vector(self, request: api.QueryRequest, call: RoutedRequest) -> bytes:
+    async def _resolve_vector(
+        self, request: api.QueryRequest, call: RoutedRequest, encoder_job: Job
+    ) -> bytes:
         """Return the query's canonical vector. A text also sets `request.vector`."""
         given = [name for name in ("vector", "like", "text") if getattr(request, name) is not None]
         if len(given) != 1:
@@ -423,9 +452,10 @@ class QueryHandlers:
                     "peers; send the first page's vector instead"
                 )
             if not (self._embedder.is_loaded or "timeout_ms" in call.parameters):
-                await self._embedder.wait_for_encoder(ENCODER_LOAD_TIMEOUT)
+                await self._embedder.wait_for_encoder(api.ENCODER_LOAD_TIMEOUT)
                 call.deadline = call.runtime.get_time() + call.timeout
-            request.vector = await self._embedder.embed_text(request.text, call.get_timeout())
+            timeout = call.get_timeout()
+            request.vector = await self._embedder.embed_text(request.text, timeout, encoder_job)
         return encode_vector(request.vector, self._manifest.dimensions, self._manifest.metric)
 
     def _encode_answer(
