@@ -9,13 +9,14 @@ import pytest
 
 from tests.compatibility import ring_sample
 from tests.support.batches import get_payload
+from tests.support.tables import search_view
 from topicring.curve.interval import KEY_SPACE
-from topicring.index.hits import HITS_DECODER
 from topicring.model.batch import build_batch
 from topicring.model.filters import compile_filter
 from topicring.model.manifest import Manifest
 from topicring.model.query import Query
 from topicring.protocol.commands import decode_command
+from topicring.protocol.replica_messages import HITS_DECODER
 from topicring.replica.state.machine import apply_command
 from topicring.replica.state.snapshot import open_state
 from topicring.storage.files import Content
@@ -63,7 +64,7 @@ async def test_filtered_search_equals_brute_force(sample, word):
     manifest, table, expected = sample
     vector = np.float32(ring_sample.build_row(-1, manifest.dimensions)["vector"])
     query = Query(vector.tobytes(), 20, filter=compile_filter({"metadata.text": {"words": word}}))
-    hits = HITS_DECODER.decode(table.freeze_view().search(query, KEY_SPACE).encoded_hits)
+    hits = HITS_DECODER.decode(search_view(table.freeze_view(), query, KEY_SPACE).encoded_hits)
     # The coordinates are multiples of 1/16, so the squared distances are exact.
     ranked = sorted(
         (np.sum((vector - row["vector"]) ** 2), descriptor_id)

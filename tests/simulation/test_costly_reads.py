@@ -2,22 +2,21 @@
 
 import asyncio
 import contextlib
-import math
 from unittest import mock
 
 import numpy as np
 
-from tests.support.open_bugs import mark_open_bug
-from tests.support.simulation.runtime import SimulatedRuntime
-from tests.support.simulation.script import define_script_test
+from tests.support.simulation.runtime import STEP_SLICE_DURATION, SimulatedRuntime
+from tests.support.simulation.script import define_script_test, run_script
+from tests.support.simulation.searches import search_replica
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.search.wide_scan import CANDIDATE_DTYPE
 from topicring.index.search.wide_searcher import WideSearch
-from topicring.model.errors import TopicringError
-from topicring.model.query import ClientQuery, Query
-from topicring.protocol.replica_messages import SearchRequest
+from topicring.model.errors import OverloadedError, TopicringError
+from topicring.model.query import ClientQuery
+from topicring.replica.reads import search
 from topicring.replica.reads.cold import ColdReply
-from topicring.replica.reads.wide_search import WideSearchService
+from topicring.replica.reads.frozen_search import FrozenSearchService
 
 ROW_COUNT, QUERY_COUNT = 3000, 24
 FAR_SCALE = 1e6  # No bound excludes a row for a vector that is this much too long.
@@ -32,20 +31,21 @@ async def prepare_search(controller):
 
 
 @contextlib.contextmanager
-def record_vector_reads(on_read=lambda: None):
-    """Yield a list with the number of rows in each read of wide vectors."""
+def record_vector_reads():
+    """Yield a list with the number of rows in each read of wide vectors. Each step is a slice."""
     row_counts, check_rows = [], WideSearch._check_rows
 
-    def record_read(search, candidates):
+    def record_read(wide_search, candidates):
         row_counts.append(len(candidates) // CANDIDATE_DTYPE.itemsize)
-        on_read()
-        check_rows(search, candidates)
+        check_rows(wide_search, candidates)
 
-    with mock.patch.object(WideSearch, "_check_rows", record_read):
+    with (
+        mock.patch.object(WideSearch, "_check_rows", record_read),
+        mock.patch("topicring.runtime.scheduler.SLICE_DURATION", STEP_SLICE_DURATION),
+    ):
         yield row_counts
 
 
-@mark_open_bug("10.222: a member's refusal leaves only when the call has expired")
 @define_script_test(5, request_rate=0)
 async def test_query_that_waits_for_the_disk_is_refused_as_an_overload(controller):
     leader, vector = await prepare_search(controller)
@@ -58,35 +58,30 @@ async def test_query_that_waits_for_the_disk_is_refused_as_an_overload(controlle
             await leader.process.run(leader.peer.coordinator.query(query, 2.0))
         except TopicringError as error:
             error_code = error.code
-    assert error_code == "overloaded", "open bug"
+    assert error_code == "overloaded"
 
 
-@mark_open_bug("10.223: a view's cancellation does not reach the searches of its pass")
 @define_wide_test
-async def test_cancelled_view_ends_its_pass_over_wide_vectors(controller):
+async def test_batch_of_wide_queries_reads_no_vector_after_its_timeout(controller):
     leader, vector = await prepare_search(controller)
-    view = leader.replica.state.table.freeze_view(None)
-    queries = [Query((FAR_SCALE * vector).tobytes(), 1)] * QUERY_COUNT
-    with (
-        record_vector_reads(lambda: setattr(view, "is_cancelled", True)) as row_counts,
-        contextlib.suppress(TimeoutError),
-    ):
-        view.search_next(queries, KEY_SPACE)
-    assert sum(row_counts) <= ROW_COUNT, "open bug"
+    queries = [ClientQuery((FAR_SCALE * vector).tobytes(), 1)] * QUERY_COUNT
+    with record_vector_reads() as row_counts:
+        results = await leader.process.run(leader.peer.coordinator.query_many(queries, 0.5))
+        read_count = sum(row_counts)
+        await asyncio.sleep(10.0)
+    assert {type(result) for result in results} == {OverloadedError}
+    assert 0 < sum(row_counts) == read_count
 
 
-@mark_open_bug("10.224: a pass returns no result until its slowest search ends")
 @define_wide_test
 async def test_cheap_wide_query_does_not_wait_for_all_costly_ones(controller):
     leader, vector = await prepare_search(controller)
 
     async def count_reads_before_reply(row_counts):
-        service = WideSearchService(leader.peer.runtime)
+        service = FrozenSearchService(leader.peer.runtime)
 
         def start_search(scale):
-            arguments = (scale * vector).tobytes(), 1, math.inf, KEY_SPACE.start, KEY_SPACE.end
-            request = SearchRequest(*arguments, 0, 0, 60.0)
-            return asyncio.create_task(service.search(leader.replica, request))
+            return asyncio.create_task(search_replica(leader, scale * vector, 60.0, service, scale))
 
         costly_searches = [start_search(FAR_SCALE) for _ in range(QUERY_COUNT)]
         assert (await start_search(1)).hits
@@ -96,4 +91,23 @@ async def test_cheap_wide_query_does_not_wait_for_all_costly_ones(controller):
 
     with record_vector_reads() as row_counts:
         read_count = await leader.process.run(count_reads_before_reply(row_counts))
-    assert read_count <= QUERY_COUNT * ROW_COUNT / 4, "open bug"
+    assert read_count <= QUERY_COUNT * ROW_COUNT / 4
+
+
+def test_queries_beyond_the_limits_of_a_handler_stay_exact():
+    """The client checks each answer, also those that a concurrent write could change."""
+
+    async def query_during_writes(controller):
+        client = controller.client
+        for key in client.history.keys[:5]:
+            query = client.query(client.history.get_vector(key), 20)
+            answer, _ = await asyncio.gather(query, client.send_write(client.create_update(key)))
+            assert answer
+
+    for limit in ("MAX_HANDLER_WORK", "MAX_STEP_BYTES"):
+        with (
+            mock.patch.object(search, limit, 1),
+            mock.patch.object(search, "freeze_search", wraps=search.freeze_search) as freeze_search,
+        ):
+            run_script(query_during_writes, [5], initial_row_count=1000)
+        assert freeze_search.call_count >= 5

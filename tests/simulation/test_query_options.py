@@ -5,13 +5,15 @@ import json
 
 import pytest
 
-from tests.support.simulation.runtime import SimulatedRuntime
+from tests.support.simulation.runtime import STEP_SLICE_DURATION
 from tests.support.simulation.script import define_script_test, run_script
 from topicring.curve.interval import KEY_SPACE
+from topicring.index.view import TableView
 from topicring.model.errors import UnavailableError
 from topicring.protocol import steps
 from topicring.protocol.commands import Write
 from topicring.replica.reads import filtered_search
+from topicring.runtime import scheduler
 
 SHORT_TIMEOUT = 0.6
 ALL_ROWS = {"filter": {"publisher": {"prefix": ""}}}
@@ -153,23 +155,27 @@ def test_replica_at_its_limit_refuses_and_opens_no_breaker(monkeypatch, attribut
     run_script(send_batches, [5])
 
 
-def test_search_in_a_worker_is_cancelled_at_its_timeout(monkeypatch):
-    searches = []
-
-    async def hold_search(_, search):
-        searches.append(search)
-        await asyncio.Future()
+def test_search_in_a_worker_does_no_step_after_its_timeout(monkeypatch):
+    step_times = []
 
     async def send_query(controller):
+        get_time = asyncio.get_running_loop().time
+
+        def search_forever(*_):
+            while True:
+                yield step_times.append(get_time())
+
         vector = controller.client.history.get_vector(controller.get_key(KEY_SPACE))
         with monkeypatch.context() as patch:
             patch.setattr(filtered_search, "SLICE_WORK", 1)
-            patch.setattr(SimulatedRuntime, "run_at_low_priority", hold_search)
+            patch.setattr(scheduler, "SLICE_DURATION", STEP_SLICE_DURATION)
+            patch.setattr(TableView, "iterate_next_searches", search_forever)
             assert await controller.client.query_many([(vector, 20, ALL_ROWS)]) == [None]
-        views = [search.func.__self__ for search in searches]
-        assert views and all(view.is_cancelled for view in views)
+            end_time = get_time()
+            await asyncio.sleep(10.0)
+        assert step_times and max(step_times) <= end_time
 
-    run_script(send_query, [5], initial_row_count=1000)
+    run_script(send_query, [5], initial_row_count=1000, request_rate=0)
 
 
 @define_script_test(5)

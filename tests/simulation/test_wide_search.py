@@ -1,17 +1,14 @@
 """Queries on wide vectors share scans, and stay exact and fresh. The client checks every answer."""
 
 import asyncio
-import math
-
-import numpy as np
-import pytest
 
 from tests.support.simulation.script import define_script_test, run_script
+from tests.support.simulation.searches import search_replica
 from topicring.curve.interval import KEY_SPACE
+from topicring.index.pending_search import MAX_PASS_SEARCHES
 from topicring.model.errors import OverloadedError
 from topicring.protocol.commands import Write
-from topicring.protocol.replica_messages import SearchRequest
-from topicring.replica.reads import wide_search
+from topicring.replica.reads import frozen_search, passes
 
 WIDE = {"dimensions": 40}
 
@@ -47,38 +44,33 @@ async def test_only_a_query_that_a_pending_write_could_change_waits_for_it(contr
     leader.start()
 
 
-async def search_replica(node, vector, timeout=5.0, service=None):
-    service = service or wide_search.WideSearchService(node.peer.runtime)
-    vector = np.float32(vector).tobytes()
-    request = SearchRequest(vector, 1, math.inf, KEY_SPACE.start, KEY_SPACE.end, 0, 0, timeout)
-    return await service.search(node.replica, request)
-
-
-@pytest.mark.parametrize("extra_count", [0, 3])
-def test_queued_queries_share_passes_up_to_a_limit(monkeypatch, extra_count):
-    pass_sizes, run_searches = [], wide_search.run_searches
+def test_queued_queries_share_passes_up_to_a_limit(monkeypatch):
+    pass_sizes, iterate_pass = [], passes.iterate_pass
 
     def record_pass(searches):
         pass_sizes.append(len(searches))
-        return run_searches(searches)
+        return iterate_pass(searches)
 
     async def send_burst(controller):
         await asyncio.sleep(10.0)
         leader = controller.get_voters(*controller.get_group_ids())[0]
-        key = controller.get_key(KEY_SPACE)
-        vector = controller.client.history.get_vector(key)
+        vector = controller.client.history.get_vector(controller.get_key(KEY_SPACE))
 
-        async def search_concurrently():
-            service = wide_search.WideSearchService(leader.peer.runtime)
-            count = wide_search.MAX_QUEUED_SEARCHES + extra_count
-            searches = [search_replica(leader, vector, service=service) for _ in range(count)]
+        async def search_concurrently(client_ids):
+            service = frozen_search.FrozenSearchService(leader.peer.runtime)
+            searches = [search_replica(leader, vector, 5.0, service, name) for name in client_ids]
             return await asyncio.gather(*searches, return_exceptions=True)
 
-        with monkeypatch.context() as patch:
-            patch.setattr(wide_search, "run_searches", record_pass)
-            replies = await leader.process.run(search_concurrently())
-        assert pass_sizes == [wide_search.MAX_PASS_SEARCHES] * 4
-        assert {reply.hits[0][0] for reply in replies[: sum(pass_sizes)]} == {0.0}
-        assert list(map(type, replies[sum(pass_sizes) :])) == [OverloadedError] * extra_count
+        limit = frozen_search.MAX_JOB_COUNT
+        monkeypatch.setattr(passes, "iterate_pass", record_pass)
+        replies = await leader.process.run(search_concurrently(range(limit + 3)))
+        assert pass_sizes == [MAX_PASS_SEARCHES] * 6
+        assert {reply.hits[0][0] for reply in replies[:limit]} == {0.0}
+        assert list(map(type, replies[limit:])) == [OverloadedError] * 3
+
+        pass_sizes.clear()
+        *replies, light_reply = await leader.process.run(search_concurrently([0] * limit + [1]))
+        assert pass_sizes[:5] == [2] + [MAX_PASS_SEARCHES] * 4
+        assert light_reply.hits and type(replies[-1]) is OverloadedError
 
     run_script(send_burst, [5], request_rate=0.001, **WIDE)

@@ -5,6 +5,7 @@ from unittest import mock
 
 from topicring.index import building, compression, segment
 from topicring.index.hits import PendingHits
+from topicring.protocol.replica_messages import HITS_DECODER
 from topicring.storage.files import MemoryFileStore
 
 SMALL_SEGMENT_ROWS = 300
@@ -37,4 +38,9 @@ def search_table(table, *arguments):
     if table.is_wide:
         return table.freeze_search(*arguments).load()
     result = table.search(*arguments)
-    return result.load() if isinstance(result, PendingHits) else result
+    return load_hits(result) if isinstance(result, PendingHits) else result
+
+
+def load_hits(pending):
+    pending.load_payloads()
+    return HITS_DECODER.decode(pending.encoded)

@@ -7,6 +7,7 @@ from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
+from topicring.runtime.scheduler import finish_steps
 
 
 def build_table(metadata):
@@ -16,6 +17,10 @@ def build_table(metadata):
     table = DescriptorTable(manifest)
     table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
     return table
+
+
+def search_view(view, query, interval):
+    return finish_steps(view.iterate_search(query, interval))
 
 
 def build_indexes(table, store=None):

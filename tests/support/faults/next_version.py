@@ -35,10 +35,10 @@ def log_once(message):
 
 
 def add_request_field():
-    from topicring.protocol.replica_messages import SEARCH, SearchRequest
+    from topicring.protocol.replica_messages import SEARCH, ClientSearchRequest
     from topicring.transport.endpoint import Endpoint
 
-    class NextSearchRequest(SearchRequest):
+    class NextSearchRequest(ClientSearchRequest):
         label: str | None = None
 
     decode_request, send_request = (
@@ -54,7 +54,7 @@ def add_request_field():
 
     def send_by_version(endpoint, peer, method, request, call):
         if method is SEARCH and peer.version >= VERSION:
-            request = NextSearchRequest(*msgspec.structs.astuple(request), "new")
+            request = NextSearchRequest(**msgspec.structs.asdict(request), label="new")
         send_request(endpoint, peer, method, request, call)
 
     SEARCH.decode_request, Endpoint._send_request = decode_search, send_by_version

@@ -4,6 +4,9 @@ import asyncio
 
 from topicring.runtime.memory_budget import MemoryBudget
 
+# No virtual time passes during a step, so only this `SLICE_DURATION` ends a slice after each.
+STEP_SLICE_DURATION = -1.0
+
 
 class SimulatedRuntime:
     available_memory = 1 << 50

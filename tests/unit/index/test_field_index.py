@@ -1,12 +1,14 @@
 """A field index is stored, survives a restart, is verified, and bounds the work of filters."""
 
+import contextlib
+
 import numpy as np
 import pytest
 
 from tests.support.segment_files import RecordingStore
-from tests.support.tables import build_indexes, build_table
+from tests.support.tables import build_indexes, build_table, search_view
 from topicring.curve.interval import KEY_SPACE
-from topicring.index import capture, field_index, view
+from topicring.index import capture, field_index
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.filters import compile_filter
@@ -14,7 +16,7 @@ from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.query import Query
 from topicring.protocol.replica_messages import HITS_DECODER
-from topicring.storage.errors import DiskFailedError
+from topicring.runtime.scheduler import finish_steps
 from topicring.storage.files import Content
 
 ROW_COUNT = 20_000
@@ -86,7 +88,7 @@ def test_uncached_index_is_read_only_by_a_search_that_may_block(stored_content, 
     monkeypatch.setattr(stored_content.files[1], "is_cached", False)
     for _ in ("the header", "the blocks"):
         assert table.try_search(RARE_QUERY, KEY_SPACE, SLICE_WORK) is None
-        assert count_hits(table.freeze_view().search(RARE_QUERY, KEY_SPACE)) == 10
+        assert count_hits(search_view(table.freeze_view(), RARE_QUERY, KEY_SPACE)) == 10
 
 
 @pytest.mark.parametrize("is_in_header", [False, True])
@@ -99,7 +101,7 @@ def test_damaged_index_never_reaches_an_answer(stored_content, monkeypatch, is_i
     monkeypatch.setattr(file, "damage", None)
     assert table.try_search(RARE_QUERY, KEY_SPACE, SLICE_WORK) is None
     assert file.damage and file not in table.list_files()
-    assert count_hits(table.freeze_view().search(RARE_QUERY, KEY_SPACE)) == 10
+    assert count_hits(search_view(table.freeze_view(), RARE_QUERY, KEY_SPACE)) == 10
 
 
 def test_index_is_built_and_kept_only_within_the_spare_space(stored_content):
@@ -110,7 +112,11 @@ def test_index_is_built_and_kept_only_within_the_spare_space(stored_content):
 
     def list_files_after_search(max_bytes):
         table.limit_indexes(max_bytes)
-        assert count_hits(table.freeze_view(RecordingStore()).search(RARE_QUERY, KEY_SPACE)) == 10
+        with contextlib.suppress(field_index.IndexBudgetError):
+            field_index.ensure_index(
+                table._segments[0], RecordingStore(), budget=table.index_budget
+            )
+        assert count_hits(search_view(table.freeze_view(), RARE_QUERY, KEY_SPACE)) == 10
         assert table.estimate_sizes() == sizes
         return [file.ref for file in table.list_files()]
 
@@ -125,23 +131,37 @@ def test_index_of_another_version_is_built_again(stored_content, monkeypatch):
     monkeypatch.setattr(capture, "INDEX_VERSION", "next")
     table = DescriptorTable.open(MANIFEST, stored_content)
     assert table.find_unindexed_segment(must_be_large=True)
-    assert count_hits(table.freeze_view(RecordingStore()).search(RARE_QUERY, KEY_SPACE)) == 10
+    build_indexes(table, RecordingStore())
+    assert count_hits(search_view(table.freeze_view(), RARE_QUERY, KEY_SPACE)) == 10
     assert table.has_unpersisted_index()
     table.capture().persist(RecordingStore())
     assert not table.has_unpersisted_index()
 
 
-def test_search_without_disk_space_tests_payloads():
-    class FullStore:
-        def create_file(self):
-            raise DiskFailedError("no space is left")
-
+def test_search_of_a_large_segment_without_an_index_tests_payloads():
     table = build_large_table()
-    assert count_hits(table.freeze_view(FullStore()).search(RARE_QUERY, KEY_SPACE)) == 10
-    table_view = table.freeze_view(RecordingStore())
-    table_view.may_build_large = False
-    assert count_hits(table_view.search(RARE_QUERY, KEY_SPACE)) == 10
+    assert count_hits(search_view(table.freeze_view(), RARE_QUERY, KEY_SPACE)) == 10
     assert table.find_unindexed_segment(must_be_large=True)
+
+
+def test_search_uses_an_index_that_is_built_while_it_runs():
+    table = build_large_table()
+    search_view(unindexed_view := table.freeze_view(), RARE_QUERY, KEY_SPACE)
+    steps = (table_view := table.freeze_view()).iterate_search(RARE_QUERY, KEY_SPACE)
+    while table_view.work < unindexed_view.work / 100:
+        next(steps)
+    build_indexes(table, RecordingStore())
+    assert count_hits(finish_steps(steps)) == 10
+    assert table_view.work < unindexed_view.work / 4
+
+
+def test_step_tests_one_clause_on_a_bounded_number_of_bytes():
+    table = build_table([{"text": "\u00e9t\u00e9 " * 2000}] * 120)  # Too few rows for an index.
+    alternatives = [{"metadata.text": {"words": f"w{index}"}} for index in range(20)]
+    table_view, step_works = table.freeze_view(), [0]
+    for _ in table_view.iterate_search(build_query({"any_of": alternatives}, 120), KEY_SPACE):
+        step_works.append(table_view.work - sum(step_works))
+    assert max(step_works) < 10 * SLICE_WORK < sum(step_works) / 20
 
 
 def test_lookup_reads_every_run(monkeypatch):
@@ -152,42 +172,31 @@ def test_lookup_reads_every_run(monkeypatch):
         ({"metadata.title": {"words": "w17"}}, 10),
         ({"metadata/place/code": {"lt": 200}}, 800),
     ):
-        result = table.freeze_view().search(build_query(conditions, 1000), KEY_SPACE)
+        result = search_view(table.freeze_view(), build_query(conditions, 1000), KEY_SPACE)
         assert count_hits(result) == expected_count
 
 
-def test_cancelled_search_builds_no_further_index(monkeypatch):
+def test_search_builds_small_indexes_in_steps():
     table = build_table([{"a": row} for row in range(5000)])
     table.freeze_view()  # Flushes the first rows into a segment of their own.
     vectors = np.random.default_rng(1).random((1000, 2))
     batch = build_batch(MANIFEST, "b", vectors, ["source"] * 1000)
     table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
-    table_view = table.freeze_view()
-
-    def build_and_cancel(*arguments, **options):
-        field_index.ensure_index(*arguments, **options)
-        table_view.is_cancelled = True
-
-    monkeypatch.setattr(view, "ensure_index", build_and_cancel)
-    with pytest.raises(TimeoutError):
-        table_view.search(build_query({"metadata.a": -1}), KEY_SPACE)
+    steps = table.freeze_view().iterate_search(build_query({"metadata.a": -1}), KEY_SPACE)
+    while not table._segments[0].field_index:
+        next(steps)
     assert [bool(segment.field_index) for segment in table._segments] == [True, False]
 
 
 def test_search_that_times_out_during_cold_reads_stops_and_leaves_the_index_due(monkeypatch):
     table = build_large_table()
     [file] = table.capture().persist(RecordingStore()).files
-    table_view, offsets = table.freeze_view(RecordingStore()), []
-
-    def cancel_search(offset, _):
-        offsets.append(offset)
-        table_view.is_cancelled = True
-
+    steps, offsets = table.freeze_view().iterate_search(RARE_QUERY, KEY_SPACE), []
     with monkeypatch.context() as patches:
         patches.setattr(file, "is_cached", False)
-        patches.setattr(file, "prefetch", cancel_search)
-        with pytest.raises(TimeoutError):
-            table_view.search(RARE_QUERY, KEY_SPACE)
+        patches.setattr(file, "prefetch", lambda offset, _: offsets.append(offset))
+        while not offsets:
+            next(steps)
     assert 0 < len(offsets) <= RARE_QUERY.k  # Only the first page was read.
     # The compactor builds a missing index after any filter, so a retry then succeeds.
     assert table.find_unindexed_segment(must_be_large=True)

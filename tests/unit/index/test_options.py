@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tests.support.reference_table import ReferenceTable
 from tests.support.segment_files import RecordingStore
-from tests.support.tables import build_indexes, build_table
+from tests.support.tables import build_indexes, build_table, search_view
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.index.field_terms import MAX_ENTRY_BYTES
 from topicring.index.table import DescriptorTable
@@ -22,6 +22,7 @@ from topicring.model.manifest import Manifest
 from topicring.model.query import Query
 from topicring.oracle.filters import get_value, matches_filter
 from topicring.protocol.replica_messages import HITS_DECODER
+from topicring.runtime.scheduler import finish_steps
 
 NUMBERS = [0, -0.0, 1, 1.0, -1, 10, 100, 0.1, 0.05, -0.12, -0.125, -0.1, 1.5, 2015, 2015.5, 1e-7]
 NUMBERS += [2**53, 2**53 + 1, -(2**63), 10**30, 1e16, 10**16, 5e-324, -1.7e308, 123456.789]
@@ -148,9 +149,9 @@ def test_random_options_during_writes(metric):
         for other_table in tables:
             other_table.delete(deleted_key, None)
         upsert_rows(rng, manifest, tables, rng.choice([1, 1, 1, 5]))
-        assert decode_hits(view.search(query, interval)) == expected
+        assert decode_hits(search_view(view, query, interval)) == expected
         view.work += 1 << 40  # Masks are due.
-        assert decode_hits(view.search(query, interval)) == expected
+        assert decode_hits(search_view(view, query, interval)) == expected
         for file in store.files:
             file.is_cached = True
     assert nonempty_count > 60
@@ -178,11 +179,15 @@ def test_random_options_on_wide_vectors(metric):
         upsert_rows(rng, manifest, tables, 5)
         results = []
         while len(results) < len(queries):
-            results += (shared := view.search_next(queries[len(results) :], KEY_SPACE))
+            results += (
+                shared := finish_steps(
+                    view.iterate_next_searches(queries[len(results) :], KEY_SPACE)
+                )
+            )
             result_counts.add(len(shared))
         assert list(map(decode_hits, results)) == expected
         view.work += 1 << 40  # Masks are due.
-        assert [view.search(query, KEY_SPACE) for query in queries] == results
+        assert [search_view(view, query, KEY_SPACE) for query in queries] == results
     assert max(result_counts) > 1
 
 
@@ -199,12 +204,16 @@ def test_random_facets_and_fields():
             *(f"metadata/{pointer}" for pointer in rng.sample(POINTERS, 3)),
         ]
         facets = tuple(parse_field(key, "facet") for key in keys)
-        hits = decode_hits(table.freeze_view().search(replace(query, facets=facets), interval))
+        hits = decode_hits(
+            search_view(table.freeze_view(), replace(query, facets=facets), interval)
+        )
         values = [[json.loads(line or b"null") for line in hit[2].split(b"\n")] for hit in hits]
         assert values == [
             [get_value(key, descriptor) for key in keys] for descriptor in descriptors
         ]
-        hits = decode_hits(table.freeze_view().search(replace(query, fields=("x",)), interval))
+        hits = decode_hits(
+            search_view(table.freeze_view(), replace(query, fields=("x",)), interval)
+        )
         assert [json.loads(hit[2]) for hit in hits] == [
             descriptor
             | {"metadata": {name: v for name, v in descriptor["metadata"].items() if name == "x"}}
@@ -215,9 +224,9 @@ def test_random_facets_and_fields():
 def count_indexed_hits(table, conditions):
     build_indexes(table)
     view, query = table.freeze_view(), Query(bytes(8), 1000, filter=compile_filter(conditions))
-    selection = view.search(query, KEY_SPACE)
+    selection = search_view(view, query, KEY_SPACE)
     view.work += 1 << 40  # Masks are due.
-    assert view.search(query, KEY_SPACE) == selection
+    assert search_view(view, query, KEY_SPACE) == selection
     return len(decode_hits(selection))
 
 
@@ -254,20 +263,20 @@ def test_an_index_bounds_the_work_of_a_selective_filter():
     table = build_table([{"n": row % 1000, "list": [row, -row]} for row in range(20_000)])
     query = Query(bytes(8), 100, filter=compile_filter({"metadata.n": 7}))
     assert table.try_search(query, KEY_SPACE, 30_000) is None
-    assert len(decode_hits(table.freeze_view().search(query, KEY_SPACE))) == 20
+    assert len(decode_hits(search_view(table.freeze_view(), query, KEY_SPACE))) == 20
     view = table.freeze_view()
-    assert len(decode_hits(view.search(query, KEY_SPACE))) == 20
+    assert len(decode_hits(search_view(view, query, KEY_SPACE))) == 20
     assert view.work < 5000
     assert len(decode_hits(table.try_search(query, KEY_SPACE, 5000))) == 20
     query = Query(bytes(8), 100, filter=compile_filter({"metadata.list": {"lt": -19_990}}))
-    assert len(decode_hits(view.search(query, KEY_SPACE))) == 9
+    assert len(decode_hits(search_view(view, query, KEY_SPACE))) == 9
 
 
 def test_a_row_with_several_matching_elements_is_listed_once():
     table = build_table([{"list": [row % 500, row % 500, 0.5 + row % 500]} for row in range(2000)])
     query = Query(bytes(8), 100, filter=compile_filter({"metadata.list": {"lt": 1}}))
     build_indexes(table)
-    hits = decode_hits(table.freeze_view().search(query, KEY_SPACE))
+    hits = decode_hits(search_view(table.freeze_view(), query, KEY_SPACE))
     assert len(hits) == 4
     assert decode_hits(table.try_search(query, KEY_SPACE, 5000)) == hits
 
@@ -288,7 +297,7 @@ def test_listed_sources_need_no_index():
     table = DescriptorTable(manifest)
     table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
     query = Query(bytes(8), 9, filter=compile_filter({"source": {"in": sources[:3]}}))
-    hits = decode_hits(table.freeze_view().search(query, KEY_SPACE))
+    hits = decode_hits(search_view(table.freeze_view(), query, KEY_SPACE))
     assert {json.loads(hit[2])["source"] for hit in hits} == set(sources[:3])
     assert decode_hits(table.try_search(query, KEY_SPACE, 3000)) == hits
     assert not any(segment.field_index for segment in table._segments)
@@ -367,7 +376,7 @@ def test_duplicate_vectors_are_not_all_read():
         batch = build_batch(manifest, publisher, np.ones((row_count, 2)), sources)
         table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
     view = table.freeze_view()
-    hits = decode_hits(view.search(Query(bytes(8), 20), KEY_SPACE))
+    hits = decode_hits(search_view(view, Query(bytes(8), 20), KEY_SPACE))
     assert hits == table.search(bytes(8), 20, math.inf, KEY_SPACE)
     assert view.work < 5_000
 
@@ -381,6 +390,6 @@ def test_tied_row_is_not_compared_with_every_hit():
         batch = build_batch(manifest, publisher, vectors, list(map(str, range(row_count))))
         table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
     view = table.freeze_view()
-    hits = decode_hits(view.search(Query(bytes(8), 1_000), KEY_SPACE))
+    hits = decode_hits(search_view(view, Query(bytes(8), 1_000), KEY_SPACE))
     assert hits == table.search(bytes(8), 1_000, math.inf, KEY_SPACE)
     assert view.work < 200_000

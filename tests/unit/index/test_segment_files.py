@@ -14,7 +14,8 @@ from tests.support.reference_table import (
     compact_table,
     list_rows,
 )
-from tests.support.segment_files import RecordingStore, search_table, use_small_segments
+from tests.support.segment_files import RecordingStore, load_hits, search_table, use_small_segments
+from tests.support.tables import search_view
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.index import segment_file
 from topicring.index.building import choose_dictionary
@@ -64,7 +65,7 @@ def read_answers(table):
     return (
         search_table(table, ORIGIN, 1000, math.inf, KEY_SPACE),
         table.scan(KEY_SPACE, 1000),
-        table.freeze_view().search(query, KEY_SPACE),
+        search_view(table.freeze_view(), query, KEY_SPACE),
         list(table.capture().export_batches()),
         table.compute_checksum(KEY_SPACE),
     )
@@ -93,9 +94,9 @@ def test_each_kind_of_read_fails_on_a_damaged_block_and_works_after_the_repair()
     file.data[100] ^= 1
     assert table.try_search(query, KEY_SPACE, 1 << 40) is None
     for read in (
-        table.search(ORIGIN, 1000, math.inf, KEY_SPACE).load,
+        table.search(ORIGIN, 1000, math.inf, KEY_SPACE).load_payloads,
         lambda: table.scan(KEY_SPACE, 1000),
-        lambda: table.freeze_view().search(query, KEY_SPACE),
+        lambda: search_view(table.freeze_view(), query, KEY_SPACE),
         lambda: list(table.capture().export_batches()),
     ):
         with pytest.raises(CorruptDataError, match="block at offset 0"):
@@ -187,8 +188,9 @@ def test_uncached_payloads_are_requested_together_and_only_by_the_blocking_read(
         table.delete_interval(KEY_SPACE)
         assert isinstance(pending, PendingHits) and not calls.mock_calls
         expected, count = reference.search(ORIGIN)[:20], pending.missing_count
-        assert [hit[:2] for hit in pending.hits] == [hit[:2] for hit in expected]
-        assert pending.load() == expected
+        unread_hits = HITS_DECODER.decode(pending.encoded)
+        assert [hit[:2] for hit in unread_hits] == [hit[:2] for hit in expected]
+        assert load_hits(pending) == expected
     assert [call[0] for call in calls.mock_calls] == ["prefetch"] * count + ["read_at"] * count
 
 
@@ -203,7 +205,7 @@ def test_reads_count_as_in_flight_only_once_the_file_has_served_a_nonblocking_on
     pending = table.search(*search)
     assert pending.is_in_flight and not pending.try_load()
     file.is_cached = True
-    assert pending.try_load() and pending.hits == expected
+    assert pending.try_load() and HITS_DECODER.decode(pending.encoded) == expected
 
 
 def test_structure_of_an_unknown_version_is_rebuilt():
@@ -269,7 +271,7 @@ def test_sources_with_equal_hashes_are_told_apart():
         ({"filter": compile_filter({"source": {"in": [source, other]}})}, 2),
         ({"is_distinct": True}, 600),
     ):
-        result = table.freeze_view().search(Query(ORIGIN, 1000, **options), KEY_SPACE)
+        result = search_view(table.freeze_view(), Query(ORIGIN, 1000, **options), KEY_SPACE)
         assert len(HITS_DECODER.decode(result.encoded_hits)) == count
 
 

@@ -24,7 +24,7 @@ from tests.support.reference_table import (
     list_rows,
 )
 from tests.support.segment_files import RecordingStore, search_table, use_small_segments
-from tests.support.tables import build_table
+from tests.support.tables import build_table, search_view
 from topicring.cluster.manifest import build_manifest
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.buffer import MAX_SEARCHED_ROWS
@@ -443,7 +443,9 @@ def check_warm_up():
     for conditions in ({"metadata.n": 7}, {"publisher": "b"}, {"source": "source"}):
         view = table.freeze_view()
         for _ in range(2):
-            view.search(Query(bytes(8), 5, 9.0, True, None, compile_filter(conditions)), KEY_SPACE)
+            search_view(
+                view, Query(bytes(8), 5, 9.0, True, None, compile_filter(conditions)), KEY_SPACE
+            )
             view.work += 1 << 40  # Masks are due.
     create_table().is_any_within(bytes(12), bytes(24), 1)
     assert count_signatures() == expected

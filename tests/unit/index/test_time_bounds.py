@@ -8,6 +8,7 @@ from fractions import Fraction
 import numpy as np
 import pytest
 
+from tests.support.tables import search_view
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
@@ -91,9 +92,9 @@ def build_query(condition):
 def select_values(table, values, condition):
     """Return the matching values, on which the oracle and the searches agree."""
     query, view = build_query(condition), table.freeze_view()
-    selection = view.search(query, KEY_SPACE)
+    selection = search_view(view, query, KEY_SPACE)
     view.work += 1 << 40  # Masks are due, and so the index is built.
-    assert view.search(query, KEY_SPACE) == selection
+    assert search_view(view, query, KEY_SPACE) == selection
     hits = HITS_DECODER.decode(selection.encoded_hits)
     rows = sorted(int(json.loads(payload)["source"]) for *_, payload in hits)
     conditions = {"metadata.x": condition}
@@ -190,10 +191,10 @@ def test_index_bounds_the_work_of_a_selective_time_bound():
         {"gte": {"utc": "2024-01-05T00:00:00Z"}, "lt": {"time": "2024-01-05T00:20"}}
     )
     assert table.try_search(query, KEY_SPACE, 30_000) is None
-    table.freeze_view().search(query, KEY_SPACE)
+    search_view(table.freeze_view(), query, KEY_SPACE)
     assert len(HITS_DECODER.decode(table.try_search(query, KEY_SPACE, 5000).encoded_hits)) == 20
     text_query = build_query({"prefix": "2024-01-05T00:00:00-11"})
-    selection = table.freeze_view().search(text_query, KEY_SPACE)
+    selection = search_view(table.freeze_view(), text_query, KEY_SPACE)
     assert len(HITS_DECODER.decode(selection.encoded_hits)) == 1
 
 

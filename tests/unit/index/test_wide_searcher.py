@@ -1,6 +1,7 @@
 """The search of wide vectors returns the same bits as float64 brute force."""
 
 import functools
+import itertools
 import math
 
 import numpy as np
@@ -11,8 +12,9 @@ from tests.support.search_segments import SegmentedRows, encode_key
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.rotation import decode_rotation, fit_rotation
 from topicring.index.search.wide_layout import BLOCK_ROWS, view_wide_parts
-from topicring.index.search.wide_searcher import SPAN_BLOCKS, WideSearcher, run_pass
+from topicring.index.search.wide_searcher import SPAN_BLOCKS, WideSearcher
 from topicring.model.vectors import canonicalize_vectors
+from topicring.runtime.scheduler import finish_steps
 
 
 def generate_embeddings(rng, shape):
@@ -140,7 +142,7 @@ def test_searches_of_a_pass_keep_their_own_rows(large_rows):
     vector = large_rows.vectors[1].tobytes()
     searchers = [WideSearcher(view, False, large_rows.rotation) for view in views]
     searches = [searcher.create_search(vector, 20, math.inf, KEY_SPACE) for searcher in searchers]
-    run_pass(searches)
+    list(itertools.zip_longest(*(search.iterate_steps() for search in searches)))
     for searcher, search in zip(searchers, searches, strict=True):
         assert search.encode_hits() == searcher.find_nearest_rows(vector, 20, math.inf, KEY_SPACE)
     hits = large_rows.decode_hits(searches[2].encode_hits())
@@ -156,7 +158,7 @@ def test_search_stops_at_its_work_limit_or_when_cancelled(large_rows):
     assert searcher.find_nearest_rows(*arguments, (-math.inf, b""), 100) is None
     cancelled = searcher.create_search(*arguments)
     cancelled.cancel()
-    run_pass([cancelled])
+    finish_steps(cancelled.iterate_steps())
     assert cancelled.encode_hits() is None and not cancelled.work and not large_rows.read_count
 
 
