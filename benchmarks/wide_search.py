@@ -31,11 +31,11 @@ from topicring.index.pending_search import MAX_PASS_SEARCHES, iterate_searches
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
+from topicring.model.stepwise import finish_steps
 from topicring.model.vectors import canonicalize_vectors
 from topicring.oracle.distances import compute_squared_distances
 from topicring.oracle.search import find_nearest_rows
 from topicring.protocol.replica_messages import HITS_DECODER
-from topicring.runtime.scheduler import finish_steps
 from topicring.storage.system_disk import SystemDisk
 
 PASS_COUNT = 5

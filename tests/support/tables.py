@@ -7,7 +7,7 @@ from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
-from topicring.runtime.scheduler import finish_steps
+from topicring.model.stepwise import finish_steps
 
 
 def build_table(metadata):

@@ -29,7 +29,7 @@ from topicring.model.batch import DescriptorBatch, build_batch, compute_payload_
 from topicring.model.descriptor import encode_metadata, encode_payload
 from topicring.model.filters import compile_filter
 from topicring.model.manifest import Manifest
-from topicring.runtime.scheduler import finish_steps
+from topicring.model.stepwise import finish_steps
 
 _CONDITIONS = {"source": {"words": "source", "prefix": "s"}}
 

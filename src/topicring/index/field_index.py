@@ -28,8 +28,8 @@ from topicring.index.row_selection import RowSelection
 from topicring.index.segment import Segment, allocate_array
 from topicring.index.spans import Bytes, compute_offsets
 from topicring.index.values import join_strings
+from topicring.model.stepwise import Steps
 from topicring.model.words import fold_text
-from topicring.runtime.scheduler import Steps
 from topicring.storage.errors import DiskFullError
 from topicring.storage.files import FileStore, MemoryFileStore, StoredFile
 

@@ -28,7 +28,7 @@ from topicring.index.spans import Bytes
 from topicring.index.values import join_strings
 from topicring.model.descriptor import encode_source_field
 from topicring.model.filters import ALL_KEYS, AnyOf, Clause, Existence, Filter, TextTest
-from topicring.runtime.scheduler import Steps
+from topicring.model.stepwise import Steps
 
 # Each takes a lookup in the segment's own index of source hashes.
 MAX_HASHED_SOURCES = 16

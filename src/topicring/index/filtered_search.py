@@ -25,8 +25,8 @@ from topicring.index.values import (
     read_element,
 )
 from topicring.model.filters import STRING_TAG, AnyOf, Clause, Existence, Field, Filter, TextTest
+from topicring.model.stepwise import Steps
 from topicring.model.words import fold_text
-from topicring.runtime.scheduler import Steps
 
 Mask = NDArray[np.bool_]
 

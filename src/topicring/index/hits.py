@@ -20,8 +20,8 @@ from topicring.index.search.state import Hits
 from topicring.index.segment import Segment
 from topicring.index.spans import Bytes, to_int64
 from topicring.model.descriptor import select_fields
+from topicring.model.stepwise import Steps
 from topicring.protocol.replica_messages import RawHit
-from topicring.runtime.scheduler import Steps
 from topicring.storage.errors import CorruptDataError
 
 NO_HITS = b"\xdd\0\0\0\0"

@@ -7,8 +7,8 @@ from topicring.index.columns import ColumnsList
 from topicring.index.hits import NO_HITS, PendingHits, encode_hits
 from topicring.index.search.wide_searcher import WideSearch
 from topicring.index.segment import Segment
+from topicring.model.stepwise import Steps, finish_steps
 from topicring.protocol.replica_messages import HITS_DECODER, RawHit
-from topicring.runtime.scheduler import Steps, finish_steps
 
 # More searches in a pass would save little, and delay the first.
 MAX_PASS_SEARCHES = 32

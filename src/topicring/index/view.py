@@ -28,8 +28,8 @@ from topicring.model.api import MAX_FACET_HITS, MAX_K, MAX_RESULT_BYTES
 from topicring.model.descriptor import get_source_field
 from topicring.model.filters import Filter
 from topicring.model.query import UNSENT_VALUES, Query
+from topicring.model.stepwise import Steps, finish_steps
 from topicring.protocol.replica_messages import HITS_DECODER, RawHit
-from topicring.runtime.scheduler import Steps, finish_steps
 from topicring.storage.errors import CorruptDataError
 
 # A search first tests payloads instead of a costly lookup, until that has cost as much.

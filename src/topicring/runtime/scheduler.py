@@ -10,30 +10,20 @@ import asyncio
 import contextlib
 import functools
 import itertools
-from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Hashable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterator
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from topicring.model.errors import OverloadedError
+from topicring.model.stepwise import Steps
 
 T = TypeVar("T")
-Steps = Generator[None, None, T]
 
 # A slice ends with the first step that ends after this time. A switch of threads takes 0.1 ms.
 SLICE_DURATION = 0.005
 # A client may open a job while it has under this multiple of the free ones: 70% if it is alone.
 CLIENT_SHARE_FACTOR = 4
 RESERVED_JOB_SHARE = 1 / 8  # These count as free only for a client that has no job.
-
-
-def finish_steps(steps: Steps[T]) -> T:
-    """Run all remaining `steps` in this thread, and return their result."""
-    while True:
-        try:
-            next(steps)
-        except StopIteration as stop:
-            result: T = stop.value
-            return result
 
 
 @dataclass(slots=True)

@@ -15,8 +15,8 @@ from topicring.model.filters import compile_filter
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.query import Query
+from topicring.model.stepwise import finish_steps
 from topicring.protocol.replica_messages import HITS_DECODER
-from topicring.runtime.scheduler import finish_steps
 from topicring.storage.files import Content
 
 ROW_COUNT = 20_000

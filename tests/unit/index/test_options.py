@@ -20,9 +20,9 @@ from topicring.model.filters import compile_filter, parse_field
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.query import Query
+from topicring.model.stepwise import finish_steps
 from topicring.oracle.filters import get_value, matches_filter
 from topicring.protocol.replica_messages import HITS_DECODER
-from topicring.runtime.scheduler import finish_steps
 
 NUMBERS = [0, -0.0, 1, 1.0, -1, 10, 100, 0.1, 0.05, -0.12, -0.125, -0.1, 1.5, 2015, 2015.5, 1e-7]
 NUMBERS += [2**53, 2**53 + 1, -(2**63), 10**30, 1e16, 10**16, 5e-324, -1.7e308, 123456.789]

@@ -13,8 +13,8 @@ from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.rotation import decode_rotation, fit_rotation
 from topicring.index.search.wide_layout import BLOCK_ROWS, view_wide_parts
 from topicring.index.search.wide_searcher import SPAN_BLOCKS, WideSearcher
+from topicring.model.stepwise import finish_steps
 from topicring.model.vectors import canonicalize_vectors
-from topicring.runtime.scheduler import finish_steps
 
 
 def generate_embeddings(rng, shape):

@@ -25,8 +25,8 @@ from topicring.index.search.distance import find_rows_within
 from topicring.index.search.searcher import BEFORE_ALL_ROWS, HIT_DTYPE, SearchSegment
 from topicring.index.search.wide_layout import BLOCK_ROWS, STAGE_AXES
 from topicring.index.search.wide_scan import CANDIDATE_DTYPE, TERM_COUNT
+from topicring.model.stepwise import Steps, finish_steps
 from topicring.model.vectors import MAX_MAGNITUDE
-from topicring.runtime.scheduler import Steps, finish_steps
 
 SPAN_BLOCKS = 96  # About 1.5 MB is read of them.
 _FIRST_SHELL_BLOCKS = 4
