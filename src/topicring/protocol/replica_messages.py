@@ -242,7 +242,7 @@ class RowOutcome(enum.IntEnum):
 # Bounds the time for which one log entry occupies a connection or the event loop.
 MAX_WRITE_BYTES = 256 << 10
 # The limit of `WriteRequest.batching_period`.
-BULK_BATCHING_PERIOD = 1.0
+MAX_BATCHING_PERIOD = 1.0
 MAX_DELETED_KEYS = 1024  # Each takes several cache misses.
 
 
@@ -270,7 +270,7 @@ class WriteRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fie
     @property
     def hold_duration(self) -> float:
         """How long a healthy leader may hold it. Probing the links meanwhile would wake them."""
-        return min(self.batching_period, BULK_BATCHING_PERIOD)
+        return min(self.batching_period, MAX_BATCHING_PERIOD)
 
 
 class WriteReply(msgspec.Struct, array_like=True, tag=1, gc=False):
