@@ -145,7 +145,9 @@ class AsyncClient(BaseClient):
         is_input_slow, read_start_time = False, time.monotonic()
         try:
             for procedure in write.plan_batches():
-                is_input_slow |= time.monotonic() - read_start_time > _SLOW_INPUT_DURATION
+                if (read_duration := time.monotonic() - read_start_time) > _SLOW_INPUT_DURATION:
+                    is_input_slow = True
+                    write.extend_deadlines(read_duration)
                 running.add(asyncio.create_task(self._run_procedure(procedure, is_batch=True)))
                 while len(running) >= (1 if is_input_slow else concurrency):
                     finished, running = await asyncio.wait(
@@ -153,6 +155,7 @@ class AsyncClient(BaseClient):
                     )
                     await asyncio.gather(*finished)
                 read_start_time = time.monotonic()
+            write.extend_deadlines(time.monotonic() - read_start_time)  # The read that ended it.
             await asyncio.gather(*running)
         finally:
             write.abandon_batches()

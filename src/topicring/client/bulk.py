@@ -207,6 +207,12 @@ class BulkWrite:
             self._running[batch] = identity
             yield self._write_batch(batch, earlier)
 
+    def extend_deadlines(self, duration: float) -> None:
+        """Discount `duration`, for which the input has blocked the batches in flight."""
+        for batch in self._running:
+            if batch.call:
+                batch.call.extend_deadline(duration)
+
     def abandon_batches(self) -> None:
         """Record that the batches in flight, which the shell no longer runs, may be written."""
         self._is_abandoned = True

@@ -271,6 +271,9 @@ class RequestAttempts:
         else:
             self.has_unproven_refusal |= is_state_dependent(error)
 
+    def extend_deadline(self, duration: float) -> None:
+        self._deadline += duration
+
     def get_remaining_time(self) -> float:
         return max(self._deadline - self._session.clock(), 0.001)
 

@@ -1,5 +1,6 @@
 """The clients with callers that reuse buffers, use worker processes or have slow DNS."""
 
+import asyncio
 import enum
 import itertools
 import json
@@ -12,6 +13,7 @@ from dataclasses import dataclass
 from datetime import date
 from decimal import Decimal
 from types import MappingProxyType
+from unittest import mock
 
 import attrs
 import msgspec
@@ -22,8 +24,9 @@ from multidict import MultiDict
 
 import topicring
 from topicring import AsyncClient, Client
-from topicring.client import queries
+from topicring.client import async_client, queries
 from topicring.client.encoding import copy_as_json, copy_filter, encode_body
+from topicring.server.http.server import HttpServer
 
 EXACT_FLOAT32 = 0.10000000149011612
 
@@ -205,6 +208,37 @@ async def test_no_batch_is_in_flight_while_slow_input_blocks_the_loop(server):
     async with AsyncClient(server.url, server.token) as client:
         await client.register_many(np.ones((2, 3)), generate_sources(), batch_size=1)
     assert stored_counts == [0, 1]
+
+
+@pytest.mark.parametrize("last_sources", ["", "c"])
+async def test_stall_of_the_input_does_not_count_towards_a_deadline(server, last_sources):
+    has_stalled = threading.Event()
+    run_call = HttpServer._run_call
+
+    async def delay_second_batch(self, call):
+        if b'"b"' in call.body and not has_stalled.is_set():
+            await asyncio.to_thread(has_stalled.wait, 60)
+            call.connection.abort()  # So it needs a retry, as after its attempt's timeout.
+        await run_call(self, call)
+
+    def generate_sources():
+        yield from "ab"
+        clock.offset = 1000.0
+        has_stalled.set()
+        yield from last_sources
+
+    clock = mock.Mock(offset=0.0, monotonic=lambda: time.monotonic() + clock.offset)
+    async with AsyncClient(server.url, server.token) as client:
+        client._session.clock = clock.monotonic
+        with (
+            mock.patch.object(async_client, "time", clock),
+            mock.patch.object(HttpServer, "_run_call", delay_second_batch),
+        ):
+            vectors = np.ones((2 + len(last_sources), 3))
+            ids = await client.register_many(
+                vectors, generate_sources(), batch_size=1, concurrency=2
+            )
+    assert len(ids) == len(vectors)
 
 
 def test_pickled_client_keeps_its_settings(server):
