@@ -148,6 +148,8 @@ class Exchange:
     def bootstrap_ring(self, peer_count):
         for host in range(1, peer_count + 1):
             self.add_peer(host)
+        # The first start compiles the kernels, which can outlast the command's timeout.
+        wait_until(lambda: all(self.connect(host).get_status() for host in (1, 2, 3)), 300)
         self.run_command("bootstrap", *(f"10.0.0.{host}:7401" for host in (1, 2, 3)))
         wait_until(lambda: all(self.connect(host).get_status().ready for host in self.processes))
         time.sleep(5)

@@ -1,7 +1,7 @@
 """Overloads the CPU, links, disk or memory of 5 real peers with each kind of request.
 
-A closed loop measures the capacity. A *steady* client then offers 40% of it throughout, and a
-*probe* client sends a few queries and single writes. *Burst* clients raise the total to 3 times the
+A closed loop measures the capacity. *Steady* clients then offer 40% of it throughout, and
+*probe* clients send a few queries and single writes. *Burst* clients raise the total to 3 times the
 capacity for a while. All are `AsyncClient`s with their default retries, each role with an address
 and a publisher of its own.
 
@@ -158,10 +158,12 @@ def run_client(role, token, certificate_path, kind_name, call_rate, index):
     with Path(f"/run/netns/h{CLIENT_HOSTS[role]}").open() as namespace:
         if ctypes.CDLL(None, use_errno=True).setns(namespace.fileno(), 0):
             raise OSError(ctypes.get_errno(), f"cannot enter the network namespace of {role}")
-    addresses = ADDRESSES[index:] + ADDRESSES[:index]
-    client = create_client(AsyncClient, addresses, token, certificate_path)
+    clients = [  # A client prefers its first URL, so each peer is the first of one.
+        create_client(AsyncClient, ADDRESSES[start:] + ADDRESSES[:start], token, certificate_path)
+        for start in range(PEER_COUNT)
+    ]
     row_indices = range(index, MAX_ROW_COUNT, BURST_PROCESS_COUNT)  # Disjoint for each process.
-    load = run_load(client, row_indices, kind_name, call_rate, lambda: end_times[role].value)
+    load = run_load(clients, row_indices, kind_name, call_rate, lambda: end_times[role].value)
     return asyncio.run(load)
 
 
@@ -224,7 +226,8 @@ def measure_case(exchange, pool, kind_name, options):
 
     first_membership = exchange.get_membership()
     samples = run_burst(CAPACITY_DURATION)
-    capacity = compute_capacity(samples)
+    if not (capacity := compute_capacity(samples)):
+        raise SystemExit(f"no call of the closed loop succeeded: {format_outcomes(samples)}")
     time.sleep(options.pause)
 
     end_times["steady"].value = end_times["probe"].value = math.inf
@@ -266,7 +269,7 @@ def measure_case(exchange, pool, kind_name, options):
 
 async def load_rows(client):
     async with client:
-        await RequestGenerator(client, range(INITIAL_ROW_COUNT)).register_rows(INITIAL_ROW_COUNT)
+        await RequestGenerator([client], range(INITIAL_ROW_COUNT)).register_rows(INITIAL_ROW_COUNT)
 
 
 def measure_bottleneck(options, directory, cleanup):

@@ -1,6 +1,7 @@
-"""Each kind of request, as an open or closed loop of one `AsyncClient`, for overload_matrix.py."""
+"""Each kind of request, as an open or closed loop of `AsyncClient`s, for overload_matrix.py."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import random
@@ -15,6 +16,7 @@ INITIAL_ROW_COUNT = 30_000
 # Of a publisher. Later registrations replace them. Fewer would make concurrent calls share rows.
 MAX_ROW_COUNT = 150_000
 CATEGORY_COUNT = 20
+FILTER_KEY = "metadata.category"
 
 
 class Sample(NamedTuple):
@@ -24,8 +26,8 @@ class Sample(NamedTuple):
 
 
 class RequestGenerator:
-    def __init__(self, client, row_indices):
-        self._client, self._rng = client, random.Random()
+    def __init__(self, clients, row_indices):
+        self._clients, self._rng = itertools.cycle(clients), random.Random()
         self._vectors = np.random.default_rng(0).random((INITIAL_ROW_COUNT, 16)).round(3).tolist()
         letters, rng = "abcdefghijklmnopqrstuvwxyz", random.Random(0)
         words = ["".join(rng.choices(letters, k=2 + index % 9)) for index in range(3000)]
@@ -39,34 +41,38 @@ class RequestGenerator:
         sources = [f"https://data.example/{index}" for index in indices]
         metadata = [self._generate_metadata(index, metadata_bytes) for index in indices]
         if row_count == 1:
-            await self._client.register(vectors[0], sources[0], metadata[0])
+            await next(self._clients).register(vectors[0], sources[0], metadata[0])
         else:
-            await self._client.register_many(vectors, sources, metadata)
+            await next(self._clients).register_many(vectors, sources, metadata)
 
     async def compute_ids(self):
         sources = [f"https://data.example/{index}" for index in range(3000)]
-        self._ids = await self._client.compute_ids(self._vectors[:3000], sources, timeout=60)
+        self._ids = await next(self._clients).compute_ids(self._vectors[:3000], sources, timeout=60)
 
     async def delete_rows(self):
-        await self._client.delete_many(self._rng.sample(self._ids, 1000))
+        await next(self._clients).delete_many(self._rng.sample(self._ids, 1000))
 
     async def delete_source(self):
-        await self._client.delete_source(f"https://data.example/{next(self._row_indices)}")
+        await next(self._clients).delete_source(f"https://data.example/{next(self._row_indices)}")
 
     async def query_nearest(self, k=20, has_filter=False):
-        condition = {"category": self._rng.randrange(CATEGORY_COUNT)} if has_filter else None
-        await self._client.query(self._choose_vector(), k, filter=condition, allow_partial=False)
+        condition = {FILTER_KEY: self._rng.randrange(CATEGORY_COUNT)} if has_filter else None
+        await next(self._clients).query(
+            self._choose_vector(), k, filter=condition, allow_partial=False
+        )
 
     async def query_batch(self):
         vectors = [self._choose_vector() for _ in range(50)]
-        await self._client.query_many(vectors, 10, allow_partial=False)
+        await next(self._clients).query_many(vectors, 10, allow_partial=False)
 
     async def count_facets(self):
         vector = self._choose_vector()
-        await self._client.count_facets(vector, 1000, facets=["category"], allow_partial=False)
+        await next(self._clients).count_facets(
+            vector, 1000, facets=[FILTER_KEY], allow_partial=False
+        )
 
     async def list_page(self):
-        async for _ in self._client.list_descriptors(page_size=500):
+        async for _ in next(self._clients).list_descriptors(page_size=500):
             break
 
     def _choose_vector(self):
@@ -113,9 +119,9 @@ def classify_error(error):
     return error.code
 
 
-async def run_load(client, row_indices, kind_name, call_rate, get_end_time):
+async def run_load(clients, row_indices, kind_name, call_rate, get_end_time):
     """Start calls at `call_rate`, or in a closed loop if it is None. Return a `Sample` of each."""
-    generator, kind, samples = RequestGenerator(client, row_indices), KINDS[kind_name], []
+    generator, kind, samples = RequestGenerator(clients, row_indices), KINDS[kind_name], []
 
     async def send_call(start_time):
         try:
@@ -129,7 +135,9 @@ async def run_load(client, row_indices, kind_name, call_rate, get_end_time):
         while time.monotonic() < get_end_time():
             await send_call(time.monotonic())
 
-    async with client, asyncio.TaskGroup() as tasks:
+    async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
+        for client in clients:
+            await stack.enter_async_context(client)
         if kind_name == "deletions":
             await generator.compute_ids()
         for _ in range(0 if call_rate else kind.concurrency):
