@@ -6,8 +6,9 @@ capacity for a while. All are `AsyncClient`s with their default retries, each ro
 and a publisher of its own.
 
 A case passes if the steady and probe clients are as fast as before within 10 s, with the same term
-and members. For reads, that counts from the start of the last burst call, so it includes the
-retries. A write has 60 s to wait for its turn, so there it counts from the end of the last one.
+and members. For a query, that counts from the start of the last burst call, so it includes the
+retries. A write, a batch or a page has 60 s to wait for its turn, and is load until it ends. So
+there it counts from the end of the last burst call.
 
 Needs root, iproute2, nftables, openssl, loop devices, and the cgroup v1 cpu and blkio controllers.
 `--python` selects the peers' release, and `--older-python` that of every second peer.
@@ -154,7 +155,7 @@ def limit_disk(exchange):
 BOTTLENECKS = {"cpu": limit_cpu, "link": limit_links, "disk": limit_disk, "memory": limit_cpu}
 
 
-def run_client(role, token, certificate_path, kind_name, call_rate, index):
+def run_client(role, token, certificate_path, kind_name, call_rate, index, concurrency):
     with Path(f"/run/netns/h{CLIENT_HOSTS[role]}").open() as namespace:
         if ctypes.CDLL(None, use_errno=True).setns(namespace.fileno(), 0):
             raise OSError(ctypes.get_errno(), f"cannot enter the network namespace of {role}")
@@ -163,8 +164,8 @@ def run_client(role, token, certificate_path, kind_name, call_rate, index):
         for start in range(PEER_COUNT)
     ]
     row_indices = range(index, MAX_ROW_COUNT, BURST_PROCESS_COUNT)  # Disjoint for each process.
-    load = run_load(clients, row_indices, kind_name, call_rate, lambda: end_times[role].value)
-    return asyncio.run(load)
+    arguments = clients, row_indices, kind_name, call_rate, concurrency
+    return asyncio.run(run_load(*arguments, lambda: end_times[role].value))
 
 
 def find_recovery_time(samples, baseline_end, origin):
@@ -172,7 +173,7 @@ def find_recovery_time(samples, baseline_end, origin):
     baseline = [s.end_time - s.start_time for s in samples if s.start_time < baseline_end]
     max_latency = 2 * np.percentile(baseline, 90) + 0.05
     windows = collections.defaultdict(list)
-    for start_time, end_time, outcome in samples:
+    for start_time, end_time, outcome, _ in samples:
         is_slow = outcome != "ok" or end_time - start_time > max_latency
         windows[(start_time - origin) // WINDOW_DURATION].append(is_slow)
     slow_indices = [index for index, flags in windows.items() if np.mean(flags) > 0.25]
@@ -185,7 +186,7 @@ def compute_capacity(samples):
     first_time += WARMUP_DURATION
     shares = [
         (end_time - max(start_time, first_time)) / (end_time - start_time)
-        for start_time, end_time, outcome in samples
+        for start_time, end_time, outcome, _ in samples
         if outcome == "ok" and end_time > first_time
     ]
     return sum(shares) / (last_time - first_time)
@@ -208,24 +209,31 @@ def print_timeline(name, samples, origin):
         cells.append(f"{'| ' * (index == 0)}{1000 * latency:.0f}")
         cells[-1] += f"!{failure_count}" if failure_count else ""
     print(f"    {name}: {' '.join(cells)}")
+    for message, count in collections.Counter(s.message for s in samples if s.message).most_common(
+        2
+    ):
+        print(f"      {count} times: {message}")
 
 
 def measure_case(exchange, pool, kind_name, options):
     """Print one row of the table, and return whether the case has passed."""
 
-    def start_load(role, name, call_rate, index):
+    def start_load(role, name, call_rate, index, concurrency=0):
         arguments = exchange.tokens[role], exchange.certificate_path, name, call_rate
-        return pool.submit(run_client, role, *arguments, index)
+        return pool.submit(run_client, role, *arguments, index, concurrency)
 
-    def run_burst(duration, total_rate=None):
+    def run_burst(duration, total_rate, concurrency=0):
         end_times["burst"].value = time.monotonic() + duration
         call_rate = total_rate and total_rate / BURST_PROCESS_COUNT
         indices = range(BURST_PROCESS_COUNT)
-        futures = [start_load("burst", kind_name, call_rate, index) for index in indices]
+        futures = [start_load("burst", kind_name, call_rate, i, concurrency) for i in indices]
         return [sample for future in futures for sample in future.result()]
 
     first_membership = exchange.get_membership()
-    samples = run_burst(CAPACITY_DURATION)
+    samples = run_burst(CAPACITY_DURATION, None, KINDS[kind_name].concurrency)
+    if np.mean([sample.outcome != "ok" for sample in samples]) > 0.05:  # It was an overload.
+        time.sleep(RECOVERY_TIMEOUT)
+        samples = max(samples, run_burst(CAPACITY_DURATION, None, 1), key=compute_capacity)
     if not (capacity := compute_capacity(samples)):
         raise SystemExit(f"no call of the closed loop succeeded: {format_outcomes(samples)}")
     time.sleep(options.pause)
@@ -237,7 +245,7 @@ def measure_case(exchange, pool, kind_name, options):
     burst_start = time.monotonic()
     burst = run_burst(options.duration, (OVERLOAD_FACTOR - options.steady_share) * capacity)
     fall_time, drain_time = burst_start + options.duration, time.monotonic()
-    origin = max(drain_time, fall_time) if KINDS[kind_name].is_write else fall_time
+    origin = max(drain_time, fall_time) if KINDS[kind_name].has_long_timeout else fall_time
     end_times["steady"].value = end_times["probe"].value = origin + OBSERVED_DURATION
     loads = {name: future.result() for name, future in futures.items()}
 

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import itertools
 import random
+import re
 import time
 from typing import NamedTuple
 
@@ -23,6 +24,7 @@ class Sample(NamedTuple):
     start_time: float
     end_time: float
     outcome: str  # "ok", or an error's code.
+    message: str  # The error's, without numbers.
 
 
 class RequestGenerator:
@@ -87,7 +89,7 @@ class RequestGenerator:
 class Kind(NamedTuple):
     send_request: object  # A coroutine function of a `RequestGenerator`.
     concurrency: int  # Of the closed loop.
-    is_write: bool = False
+    has_long_timeout: bool = False  # 60 s instead of 8.
 
 
 def bind_arguments(method, *arguments):
@@ -101,35 +103,35 @@ KINDS = {
     "query": Kind(query_nearest(20), 16),
     "large_query": Kind(query_nearest(300), 6),
     "filtered_query": Kind(query_nearest(20, True), 16),
-    "query_batch": Kind(RequestGenerator.query_batch, 4),
+    "query_batch": Kind(RequestGenerator.query_batch, 4, has_long_timeout=True),
     "facets": Kind(RequestGenerator.count_facets, 6),
-    "listing": Kind(RequestGenerator.list_page, 4),
-    "single": Kind(register_rows(1), 200, is_write=True),
-    "small_batches": Kind(register_rows(50), 16, is_write=True),
-    "default_bulk": Kind(register_rows(2000), 2, is_write=True),
-    "long_rows": Kind(register_rows(300, 6000), 2, is_write=True),
-    "deletions": Kind(RequestGenerator.delete_rows, 4, is_write=True),
-    "source_deletion": Kind(RequestGenerator.delete_source, 64, is_write=True),
+    "listing": Kind(RequestGenerator.list_page, 4, has_long_timeout=True),
+    "single": Kind(register_rows(1), 200, has_long_timeout=True),
+    "small_batches": Kind(register_rows(50), 16, has_long_timeout=True),
+    "default_bulk": Kind(register_rows(2000), 2, has_long_timeout=True),
+    "long_rows": Kind(register_rows(300, 6000), 2, has_long_timeout=True),
+    "deletions": Kind(RequestGenerator.delete_rows, 4, has_long_timeout=True),
+    "source_deletion": Kind(RequestGenerator.delete_source, 64, has_long_timeout=True),
 }
 
 
-def classify_error(error):
+def describe_error(error):
     if isinstance(error, BulkWriteError):
         error = next(itertools.chain(error.unknown.values(), error.refused.values()))
-    return error.code
+    return error.code, re.sub(r"[0-9a-f]{8,}|\d+", "N", str(error))[-100:]
 
 
-async def run_load(clients, row_indices, kind_name, call_rate, get_end_time):
-    """Start calls at `call_rate`, or in a closed loop if it is None. Return a `Sample` of each."""
+async def run_load(clients, row_indices, kind_name, call_rate, concurrency, get_end_time):
+    """Start calls at `call_rate`, or in `concurrency` closed loops. Return a `Sample` of each."""
     generator, kind, samples = RequestGenerator(clients, row_indices), KINDS[kind_name], []
 
     async def send_call(start_time):
         try:
             await kind.send_request(generator)
-            outcome = "ok"
+            outcome = "ok", ""
         except TopicringError as error:
-            outcome = classify_error(error)
-        samples.append(Sample(start_time, time.monotonic(), outcome))
+            outcome = describe_error(error)
+        samples.append(Sample(start_time, time.monotonic(), *outcome))
 
     async def repeat_calls():
         while time.monotonic() < get_end_time():
@@ -140,7 +142,7 @@ async def run_load(clients, row_indices, kind_name, call_rate, get_end_time):
             await stack.enter_async_context(client)
         if kind_name == "deletions":
             await generator.compute_ids()
-        for _ in range(0 if call_rate else kind.concurrency):
+        for _ in range(concurrency):
             tasks.create_task(repeat_calls())
         due_time = time.monotonic()
         while call_rate and max(due_time, time.monotonic()) < get_end_time():
