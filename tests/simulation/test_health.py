@@ -156,6 +156,20 @@ async def test_leader_with_a_thin_uplink_hands_over(controller):
         assert get_impairment(leader) is Impairment.SLOW_UPLINK and not leader.is_leader
 
 
+@pytest.mark.parametrize("response_rate", [0, 1_200_000])
+def test_leader_stays_if_responses_to_clients_delay_its_uplink(response_rate):
+    async def run_steps(controller):
+        leader = get_voters(controller)[0]
+        with mock.patch.object(leader.replica.log, "get_own_delay") as get_own_delay:
+            for step in range(60):  # The delay shows after 4 heartbeats.
+                get_own_delay.return_value = 0.2 if step >= 8 else 0.0
+                leader.peer.endpoint.overload.response_bytes += response_rate // 4
+                await asyncio.sleep(0.25)
+        assert leader.is_leader == bool(response_rate)
+
+    run_script(run_steps, (5,))
+
+
 @define_script_test(5, 5)
 async def test_batch_in_transit_to_a_former_leader_is_sent_to_its_successor(controller):
     leader, successor, *_ = get_voters(controller)

@@ -308,6 +308,8 @@ class HttpServer:
             is_shedding = self._overload.compute_entry_level() > 0
             response = self._slow_requests.log_request(call, response, duration, is_shedding)
         sent_bytes = response.count_bytes()
+        if call.connection.remote_address != call.connection.local_address:
+            self._overload.response_bytes += sent_bytes
         if sent_bytes > BODY_CHUNK_BYTES or response.parts:
             memory = Reservation(self._budget, ticket.memory.owner if ticket else call.client)
             self._start_large_response(call, response, memory)
