@@ -5,6 +5,7 @@ import contextlib
 from unittest import mock
 
 import numpy as np
+import pytest
 
 from tests.support.simulation.runtime import STEP_SLICE_DURATION, SimulatedRuntime
 from tests.support.simulation.script import define_script_test, run_script
@@ -111,3 +112,16 @@ def test_queries_beyond_the_limits_of_a_handler_stay_exact():
         ):
             run_script(query_during_writes, [5], initial_row_count=1000)
         assert freeze_search.call_count >= 5
+
+
+@define_script_test(5, request_rate=0)
+async def test_member_with_a_disk_backlog_starts_no_search(controller):
+    leader, vector = await prepare_search(controller)
+    query = ClientQuery(vector.tobytes(), 1)
+    with (
+        mock.patch.object(SimulatedRuntime, "get_disk_read_delay", lambda _: 0.2),
+        mock.patch("topicring.replica.service.attempt_search") as attempt_search,
+        pytest.raises(OverloadedError),
+    ):
+        await leader.process.run(leader.peer.coordinator.query(query, 2.0))
+    assert not attempt_search.called

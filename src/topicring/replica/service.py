@@ -41,7 +41,7 @@ from topicring.protocol.replica_messages import (
     WriteResult,
 )
 from topicring.replica.context import ReplicaContext
-from topicring.replica.reads.backlog import check_reply_backlog
+from topicring.replica.reads.backlog import check_disk_backlog, check_reply_backlog
 from topicring.replica.reads.cold import ColdReply, complete_reply, load_from_disk
 from topicring.replica.reads.filtered_search import FilteredSearchService
 from topicring.replica.reads.freshness import (
@@ -129,6 +129,7 @@ class ReplicaService:
         if replica is None:
             return self._redirect_to_owners(request.interval)
         self._overload.admit_remote_read()
+        check_disk_backlog(self._context.runtime, request.timeout)
         if self._backlogged_links:
             check_reply_backlog(self._context, replica, sender.peer, request.k, request.timeout)
         self._counters.search_count += 1
@@ -146,6 +147,7 @@ class ReplicaService:
         if replica is None:
             return self._redirect_to_owners(request.interval)
         self._overload.admit_remote_read()
+        check_disk_backlog(self._context.runtime, request.timeout)
         if self._backlogged_links:
             hit_count = sum(query.k for query, _ in request.queries)
             check_reply_backlog(self._context, replica, sender.peer, hit_count, request.timeout)
@@ -160,6 +162,7 @@ class ReplicaService:
         if replica is None:
             return self._redirect_to_owners(request.interval)
         self._overload.admit_remote_read()
+        check_disk_backlog(self._context.runtime, request.timeout)
         if self._backlogged_links:
             check_reply_backlog(self._context, replica, sender.peer, request.limit, request.timeout)
         read = read_acknowledged if request.needs_copies else read_fresh

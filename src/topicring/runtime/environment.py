@@ -11,6 +11,7 @@ import os
 import random
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, TypeVar
@@ -73,6 +74,9 @@ class Runtime(Protocol):
     def run_disk_read(self, function: Callable[[], T]) -> asyncio.Future[T]:
         """Like `run_in_worker`, for a brief read that waits for the disk and for no long job."""
 
+    def get_disk_read_delay(self) -> float:
+        """Return the seconds for which the oldest such read has waited for a thread."""
+
 
 class SystemRuntime:
     """The runtime of a real process. Create it after any fork, so that the seed is its own."""
@@ -84,6 +88,7 @@ class SystemRuntime:
         self._workers = ThreadPoolExecutor(_WORKER_COUNT, thread_name_prefix="worker")
         self._low_priority_worker = ThreadPoolExecutor(1, "low_priority", _lower_thread_priority)
         self._disk_readers = ThreadPoolExecutor(_DISK_READER_COUNT, "disk_reader")
+        self._disk_read_times: deque[float] = deque()  # Of the submission of each waiting read.
 
     def start_threads(self) -> None:
         """Start every worker thread now, so that a later thread limit fails no job."""
@@ -131,8 +136,20 @@ class SystemRuntime:
     def run_disk_read(self, function: Callable[[], T]) -> asyncio.Future[T]:
         """`run_in_executor` chains two futures, which costs as much as reading 5 payloads."""
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
-        self._disk_readers.submit(lambda: None if future.done() else run_job(function, future))
+        self._disk_read_times.append(self.get_time())
+        self._disk_readers.submit(self._start_disk_read, function, future)
         return future
+
+    def get_disk_read_delay(self) -> float:
+        try:
+            return self.get_time() - self._disk_read_times[0] if self._disk_read_times else 0.0
+        except IndexError:  # A thread has just taken the last one.
+            return 0.0
+
+    def _start_disk_read(self, function: Callable[[], T], future: asyncio.Future[T]) -> None:
+        self._disk_read_times.popleft()
+        if not future.done():
+            run_job(function, future)
 
 
 def _lower_thread_priority() -> None:

@@ -53,5 +53,8 @@ class SimulatedRuntime:
     def run_disk_read(self, function):
         return asyncio.ensure_future(self.run_in_worker(function))
 
+    def get_disk_read_delay(self):
+        return 0.0  # Its reads wait for no thread.
+
     async def _sleep_half_delay(self):
         await asyncio.sleep(self._worker_rng.expovariate(2.0) * self._mean_worker_delay)

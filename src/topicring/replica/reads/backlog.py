@@ -4,11 +4,21 @@ from topicring.model.errors import OverloadedError
 from topicring.model.ring import PeerInfo
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
+from topicring.runtime.environment import Runtime
 
 # A read has several rounds, and a reply also waits in its socket and in the network.
 MAX_QUEUED_TIMEOUT_SHARE = 1 / 16
 # Replies with long timeouts may queue for long. They take at most this share of the memory budget.
 MAX_QUEUED_MEMORY_SHARE = 1 / 4
+
+
+def check_disk_backlog(runtime: Runtime, timeout: float) -> None:
+    """Call before a read looks for its payloads in the page cache, which requests those it misses.
+
+    Nothing can recall those requests, so they would keep the disk busy after their reads expired.
+    """
+    if runtime.get_disk_read_delay() > MAX_QUEUED_TIMEOUT_SHARE * timeout:
+        raise OverloadedError("this member's disk has a backlog of reads")
 
 
 def check_reply_backlog(
