@@ -278,6 +278,24 @@ async def test_leader_whose_host_is_delayed_hands_over(controller):
     assert not leader.is_leader
 
 
+@pytest.mark.parametrize("extra_delay", [0.7, 1.0])
+@pytest.mark.parametrize("has_writes", [False, True])
+def test_leader_whose_round_trips_exceed_the_heartbeat_interval_hands_over(extra_delay, has_writes):
+    async def delay_leader(controller):
+        leader, writer, *_ = get_voters(controller)
+        await asyncio.sleep(5)
+        with controller.degrade_interface(leader.host, extra_delay=extra_delay):
+            deadline = controller.exchange.scheduler.now + 20
+            while leader.is_leader and controller.exchange.scheduler.now < deadline:
+                if has_writes:
+                    await register_batch(controller, writer, row_count=1)
+                await asyncio.sleep(0.3)
+            assert not leader.is_leader
+        assert leader.replica.log.reported_impairment is Impairment.SLOW_UPLINK
+
+    run_script(delay_leader, (5,), request_rate=0.0)
+
+
 @define_script_test(9)
 async def test_unresponsive_leader_hands_over_and_blames_nobody(controller):
     leader, writer, *_ = get_voters(controller)

@@ -430,7 +430,7 @@ class Leader:
             self._release_entries(follower, now)
             self.schedule_heartbeat(follower.member.id)
             if follower.is_deferred:  # Its heartbeats continue until it has learned that.
-                follower.heartbeat_round, follower.heartbeat_time = self._sender.round + 1, now
+                follower.record_heartbeat(self._sender.round + 1, now)
 
     def _release_entries(self, follower: Progress, now: float) -> None:
         """Stop deferring the entries that are now in the log."""
@@ -546,7 +546,7 @@ class Leader:
 
     def _schedule_periodic_heartbeats(self, followers: Iterable[Progress], now: float) -> None:
         for follower in followers:
-            follower.heartbeat_round, follower.heartbeat_time = self._sender.round, now
+            follower.record_heartbeat(self._sender.round, now)
             self.schedule_heartbeat(follower.member.id)
 
     def _begin_interval(self, now: float) -> None:

@@ -70,6 +70,10 @@ class AppendStream(msgspec.Struct, gc=False):
     timed_index: int = 0  # If not 0, its delivery will resize the window.
     timed_since: float = 0.0
     timed_bytes: int = 0  # In flight just after it was sent.
+    # A heartbeat that was unanswered at the next one. Only one is timed, so that the queued replies
+    # after a short outage do not pass for a lasting delay.
+    overdue_round: int = 0
+    overdue_since: float = 0.0
 
 
 class Progress:
@@ -149,10 +153,18 @@ class Progress:
                 self.window.record_delivery(byte_count, byte_count, latency)
                 self.monitor.delivery_rate = byte_count / latency if latency > 0 else 0.0
 
+    def record_heartbeat(self, heartbeat_round: int, now: float) -> None:
+        stream = self.stream
+        if self.round >= stream.overdue_round:
+            stream.overdue_round, stream.overdue_since = self.heartbeat_round, self.heartbeat_time
+        self.heartbeat_round, self.heartbeat_time = heartbeat_round, now
+
     def record_status(self, status: Status, now: float) -> None:
         """Record the fields that an `Ack` lacks."""
         if self.round < self.heartbeat_round <= status.round:
             self.monitor.record_round_trip(now - self.heartbeat_time, now)
+        elif 0 < self.round < self.stream.overdue_round <= status.round:
+            self.monitor.record_round_trip(now - self.stream.overdue_since, now)
         self.round = status.round
         self.is_urgent = status.is_urgent
         self.has_readers, self.spare_bytes = status.has_readers, status.spare_bytes
