@@ -13,4 +13,7 @@ If the log is corrupt, its header usually still names the group. The copy stays,
 
 **Cost.** Bug 8.203 now also keeps a damaged copy of a dissolved group. A corrupt log of a given-up group alerts even if the recovery has all its writes.
 
-**Test.** `test_damaged_copy_with_lost_writes_is_reported_and_kept`, `test_unreadable_log_may_have_lost_writes`.
+**Still open.** `--restore` cannot use such a copy. That matters only if the other 2 disks of an acknowledged write are lost or damaged too, and then the damaged bytes are their only instance.
+Without a record of the log, the later ones give a state that never existed. Without a segment's keys, the plan cannot state which rows it would lose. Restoring only the readable part was not built.
+
+**Test.** The expected failure `test_only_copy_with_lost_writes_can_be_restored`, `test_damaged_copy_with_lost_writes_is_reported_and_kept`, `test_unreadable_log_may_have_lost_writes`.

@@ -6,15 +6,17 @@ import weakref
 
 import pytest
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.damage_steps import list_segment_paths
 from tests.support.simulation.file_system import File
 from tests.support.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
+from tests.support.simulation.recovery_operator import preview_recovery
 from tests.support.simulation.recovery_steps import (
     register_later_rows,
     resume_nodes,
     roll_back_majority,
 )
-from topicring.model.errors import UnavailableError
+from topicring.model.errors import TopicringError, UnavailableError
 from topicring.recovery import quarantine
 from topicring.recovery.lost_copies import CHECK_PERIOD
 from topicring.storage.file_store import DiskFileStore
@@ -92,6 +94,30 @@ def test_damaged_copy_with_lost_writes_is_reported_and_kept(harness, monkeypatch
         assert "lost_writes" in holder.peer.get_status().faults
         with pytest.raises(UnavailableError, match=r"quarantine-1 .*[Rr]epair it"):
             await holder.process.run(holder.peer.leave())
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        None,
+        *(
+            pytest.param(damage, marks=mark_open_bug("10.150: the survey omits such a copy"))
+            for damage in ("segment sector", "log bit")
+        ),
+    ],
+)
+def test_only_copy_with_lost_writes_can_be_restored(harness, damage):
+    @harness.run_test
+    async def run_steps():
+        owner, holder = await recover_from_stale_copy(harness)
+        group = f"{holder.stored_identity.group_id:016x}"
+        damage_copy(holder, damage)
+        harness.restore_nodes([holder])
+        await asyncio.sleep(60)
+        preview = preview_recovery(owner, restored_groups=[group])
+        [report] = await asyncio.gather(preview, return_exceptions=True)
+        assert not isinstance(report, TopicringError), "open bug"
+        assert len(report.restored_copies) == 1
 
 
 @pytest.mark.parametrize(("suffix", "is_kept"), [(".file", False), ("/log", True)])

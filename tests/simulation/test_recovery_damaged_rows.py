@@ -19,6 +19,7 @@ from tests.support.simulation.recovery_harness import (
 )
 from tests.support.simulation.recovery_operator import execute_plan, preview_recovery
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
+from topicring.model.request_id import generate_request_id
 from topicring.recovery import procedure, quarantine, service
 from topicring.recovery.lost_copies import CHECK_PERIOD
 from topicring.replica.row_repair import RowRepairer
@@ -184,6 +185,27 @@ def test_returning_copies_with_the_deleted_rows_alert_stay_and_can_be_restored(
         await harness.wait_until(lambda: all(n.is_ready for n in harness.exchange.nodes.values()))
         assert harness.list_stored_keys() == keys
         assert not await list_alerting_names(harness)
+
+
+def test_returning_copy_that_never_had_the_deleted_rows_raises_no_alert(harness):
+    @harness.run_test
+    async def run_steps():
+        [[survivor, stale, *others]] = map(sort_leader_last, await harness.start_groups(1))
+        stale.kill()
+        request_id = generate_request_id(survivor.host.get_wall_time(), survivor.peer.runtime.rng)
+        deletion = survivor.peer.coordinator.delete(get_keys(survivor), None, request_id, 30.0)
+        await survivor.process.run(deletion)
+        await harness.register_rows(200)
+        await asyncio.sleep(60)
+        await list_segment_paths(survivor)
+        keys = get_keys(survivor)
+        harness.destroy_nodes([stale, *others])
+        await asyncio.sleep(70)
+        damage_row(survivor, 0.5)
+        await harness.recover_ranges(survivor)
+        assert len(harness.list_stored_keys()) < len(keys)
+        harness.restore_nodes([stale, *others])
+        assert await list_alerting_names(harness) == {node.name for node in others}
 
 
 def test_takeover_deletes_no_row_that_a_peer_had_when_the_fence_was_built(harness):

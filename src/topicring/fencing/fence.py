@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import msgspec
 
 from topicring.curve.interval import Interval
+from topicring.model.keys import split_keys
 from topicring.model.ring import GroupId, MemberId, PeerInfo
 from topicring.protocol.raft_state import Lineage, Position
 from topicring.raft.core import rules
@@ -26,6 +27,7 @@ class RowLoss(msgspec.Struct, frozen=True, array_like=True):
     checked_names: tuple[str, ...]  # No copy on these peers has any of them.
     position: Position  # These two are of the copy's log.
     lineage: Lineage | None
+    keys: bytes = b""  # Concatenated. Empty if they are too many, or if some are unknown.
 
 
 class Restoration(msgspec.Struct, frozen=True, array_like=True):
@@ -147,6 +149,16 @@ class Fence(msgspec.Struct, frozen=True, array_like=True):
         """Return how many rows this recovery gives up from the copy of that member."""
         losses = filter(None, (source.row_loss for source in self.restorations))
         return max((loss.row_count for loss in losses if loss.member_id == member_id), default=0)
+
+    def get_lost_keys(self) -> bytes:
+        """Return the keys of all rows that this recovery gives up; none unless it lists all."""
+        keys = [source.row_loss.keys for source in self.restorations if source.row_loss]
+        return b"".join(sorted(set(split_keys(b"".join(keys))))) if all(keys) else b""
+
+    def omit_all_row_losses(self) -> "Fence":
+        """Return the fence for a copy that lacks the lost rows too."""
+        restorations = tuple(source.get_whole_log() for source in self.restorations)
+        return msgspec.structs.replace(self, restorations=restorations)
 
     def omit_row_losses(self, peer_name: str) -> "Fence":
         """Return the fence for that peer's copies, which lack the lost rows if it was checked."""

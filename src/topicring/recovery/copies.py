@@ -49,6 +49,7 @@ from topicring.storage.files import Content, MemoryFileStore
 
 # Covers replaying a log and writing a snapshot.
 COPY_TIMEOUT = 120.0
+MAX_LISTED_KEY_COUNT = 64  # Of a copy's lost rows. Every peer stores a fence permanently.
 
 
 class CopyReader:
@@ -162,6 +163,11 @@ class CopyReader:
                 last_write_index=state.last_write_index,
             )
 
+    async def has_any_key(self, identity: Identity, keys: bytes) -> bool:
+        async with self._inspection_lock:
+            replay, _ = await self._replay_log(identity)
+            return bool(replay.omitted_row_count) or replay.state.has_any_key(keys)
+
     async def find_missing_requests(self, search: RequestSearch) -> list[bool]:
         replay, _ = await self._replay_log(search.identity, has_rows=False)
         return [lacks_requests(replay.state.history, sample) for sample in search.samples]
@@ -262,7 +268,9 @@ class CopyReader:
         missing_keys, names = await fetch_unreadable_rows(self._context, replay.state, peers)
         if replay.omitted_row_count:  # Any other copy may have applied those.
             names = [self._context.endpoint.local.name]
-        return LossReport(len(missing_keys) + replay.omitted_row_count, names)
+        is_listed = not replay.omitted_row_count and len(missing_keys) <= MAX_LISTED_KEY_COUNT
+        keys = b"".join(sorted(missing_keys)) if is_listed else b""
+        return LossReport(len(missing_keys) + replay.omitted_row_count, names, keys)
 
     async def _handle_row_request(self, keys: bytes, _: Sender) -> list[bytes]:
         if self._membership.is_copy_inaccessible:  # A reply would say that it lacks the rows.

@@ -52,6 +52,7 @@ class LostCopyMonitor:
         self._compared_fences: list[Fence] | None = None  # None until every owner has answered.
         self._replayed_names: set[str] = set()  # Their holders have a complete `StateSummary`.
         self._damages: dict[str, str | None] = {}  # Of the copies with lost writes, by directory.
+        self._has_lost_keys: dict[tuple[str, bytes], bool] = {}  # By directory and a fence's keys.
         self._notices: list[str] = []
         self._unowned_names: list[str] = []  # Of the copies with keys whose owner did not answer.
         self._copies = copies
@@ -108,6 +109,7 @@ class LostCopyMonitor:
             self._added_count, self._compared_fences = added_count, None
             self._replayed_names.clear()
             self._damages.clear()
+            self._has_lost_keys.clear()
             return
         for name in names:
             if not is_summary_final(self._holders[name]):
@@ -185,7 +187,22 @@ class LostCopyMonitor:
                 return compare_copy()
             self._holders[name] = holder = dataclasses.replace(holder, state=state)
             self._replayed_names.add(name)
+        if compare_copy():
+            fences = [await self._omit_unheld_losses(name, holder, fence) for fence in fences]
         return compare_copy()
+
+    async def _omit_unheld_losses(self, name: str, holder: SurveyedCopy, fence: Fence) -> Fence:
+        """The rows that `fence` gave up as unreadable are no lost writes of a copy without them."""
+        if not (keys := fence.get_lost_keys()):
+            return fence
+        if (name, keys) not in self._has_lost_keys:
+            try:
+                has_key = await self._copies.has_any_key(holder.member.identity, keys)
+            except TopicringError as error:
+                logger.warning("cannot read the keys of %s: %s", name, error)
+                has_key = True
+            self._has_lost_keys[name, keys] = has_key
+        return fence if self._has_lost_keys[name, keys] else fence.omit_all_row_losses()
 
     async def _fetch_owners(self, copies: list[Copy]) -> list[Copy]:
         leaders = []

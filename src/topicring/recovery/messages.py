@@ -116,6 +116,7 @@ class RequestSearch(msgspec.Struct, array_like=True, forbid_unknown_fields=True)
 class LossReport(msgspec.Struct, array_like=True):
     row_count: int  # Those that a takeover would delete or omit.
     checked_names: list[str]  # The peers that have none of them.
+    keys: bytes = b""  # As in `RowLoss`.
 
 
 SURVEY_PEER: Method[SurveyRequest, SurveyReply] = Method(61, SurveyRequest, SurveyReply)

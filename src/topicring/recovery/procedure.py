@@ -206,6 +206,7 @@ class RecoveryProcedure:
                         tuple(report.checked_names),
                         source.position,
                         source.lineage,
+                        report.keys,
                     )
                     restorations[index] = replace(
                         source, position=(0, 0), lineage=None, row_loss=loss

@@ -85,6 +85,9 @@ class RangeState:
         for part in KEY_SPACE.subtract(interval):
             self.table.delete_interval(part)
 
+    def has_any_key(self, keys: bytes) -> bool:
+        return len(self.table.select_keys(keys)) > 0
+
     def can_evict_records(self, last_issue_time_ms: int) -> bool:
         """Not during a handoff, which copies the records and their evicted spans separately."""
         return self.handoff is None and self.history.has_excess_until(last_issue_time_ms)
