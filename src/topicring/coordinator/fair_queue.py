@@ -20,8 +20,10 @@ from topicring.runtime.memory_budget import Reservation
 
 WINDOW_COST = 8_000
 # A request that waits for other peers needs no CPU, so it leaves the window after this multiple of
-# WINDOW_COST or of its own cost, plus the time of the loop iterations that a request takes.
+# WINDOW_COST or of its own cost, plus the time of the loop iterations that a request takes. It runs
+# in slices, so it delays the next request for no longer than that one's cost would.
 HOLD_FACTOR = 1.5
+MIN_HOLD_TIME = HOLD_FACTOR * WINDOW_COST / 1e6
 TIMER_RESOLUTION = 0.001
 DRAIN_RATE_TIME_CONSTANT = 0.25
 # A search that keeps widening may read every row of the ring, and a replica runs one such scan at a
@@ -155,9 +157,7 @@ class FairQueue:
 
     def evict_oldest(self, flow: Flow, min_arrival_time: float, reason: str) -> None:
         """Refuse the next request in turn, if it is of `flow` and has waited for too long."""
-        while self._heap and not self._heap[0][2].is_queued:
-            heapq.heappop(self._heap)
-        ticket = self._heap[0][2] if self._heap else None
+        ticket = self._find_next_ticket() if self.queued_cost else None
         if ticket and ticket.flow is flow and ticket.arrival_time < min_arrival_time:
             waiter = ticket.waiter
             if waiter is not None and not waiter.done():
@@ -174,6 +174,12 @@ class FairQueue:
             self._window_cost -= ticket.cost
             if self.queued_cost:
                 self._fill_window(self._runtime.get_time())
+
+    def _find_next_ticket(self) -> Ticket:
+        """One must be queued."""
+        while not self._heap[0][2].is_queued:
+            heapq.heappop(self._heap)
+        return self._heap[0][2]
 
     def _dequeue_ticket(self, ticket: Ticket) -> None:
         ticket.is_queued = False
@@ -197,15 +203,16 @@ class FairQueue:
                     ticket.waiter.set_result(None)
 
     def _expire_window(self) -> None:
-        """Run again when the oldest request leaves the window, for as long as any is queued."""
+        """Run again when the oldest request may leave the window, for as long as any is queued."""
         self._timer, now = None, self._runtime.get_time()
         lag_allowance = self._get_hold_allowance()
         while self.queued_cost:
             ticket, start_time = next(iter(self._window.items()))
-            hold_time = HOLD_FACTOR * max(ticket.cost, WINDOW_COST) / 1e6
+            cost = min(ticket.cost, self._find_next_ticket().cost)
+            hold_time = max(HOLD_FACTOR * cost / 1e6, MIN_HOLD_TIME)
             if (delay := start_time + hold_time + lag_allowance - now) > TIMER_RESOLUTION:
                 loop = asyncio.get_running_loop()
-                self._timer = loop.call_later(min(delay, hold_time), self._expire_window)
+                self._timer = loop.call_later(min(delay, MIN_HOLD_TIME), self._expire_window)
                 return
             del self._window[ticket]
             self._window_cost -= ticket.cost

@@ -133,6 +133,17 @@ async def test_queue_of_a_slow_peer_is_as_short_in_time():
 
 
 @run_in_virtual_time
+async def test_filtered_query_does_not_wait_for_the_whole_cost_of_a_batch():
+    admission = create_admission()
+    with (
+        hold_request(admission, estimate_read(0, MAX_COST), "heavy"),
+        hold_request(admission, estimate_read(20, 5000), "light") as ticket,
+    ):
+        await ticket.wait_for_turn(2.0)
+    assert get_elapsed_time() < 0.02
+
+
+@run_in_virtual_time
 async def test_requests_that_wait_for_other_peers_leave_the_window():
     admission = create_admission()
     with contextlib.ExitStack() as stack:
