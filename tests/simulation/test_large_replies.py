@@ -2,7 +2,6 @@
 
 import asyncio
 
-from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.script import run_script
 
 OPTIONS = {
@@ -31,7 +30,6 @@ def test_large_reply_on_a_slow_link_is_not_hedged():
     run_script(send_query, (5, 5), **OPTIONS)
 
 
-@mark_open_bug("10.238: the caller sees no progress while its relay receives the reply")
 def test_large_reply_through_a_relay_is_hedged_at_most_once():
     async def send_query(script):
         exchange, client, group_ids = script.exchange, script.client, script.get_group_ids()
@@ -46,6 +44,6 @@ def test_large_reply_through_a_relay_is_hedged_at_most_once():
             assert await client.query(vector, 1000, 15, node=node)
             await asyncio.sleep(10)
             # Two replies of 1 MB. One crosses two links, and may be hedged once.
-            assert exchange.fabric.byte_count - byte_count < 5_800_000, "open bug"
+            assert exchange.fabric.byte_count - byte_count < 5_800_000
 
     run_script(send_query, (5, 5), request_rate=0.0, **OPTIONS)

@@ -76,9 +76,9 @@ class CoordinatorContext:
             runtime, endpoint, manifest, self.range_map, self.replicas, read_policy
         )
         self.search_hedge_delay = HedgeDelay(MIN_SEARCH_HEDGE_DELAY)
-        self.large_search_hedge_delay = HedgeDelay(MIN_SEARCH_HEDGE_DELAY)
+        self.large_search_hedge_delay = HedgeDelay(MIN_SEARCH_HEDGE_DELAY, is_large=True)
         self.filtered_search_hedge_delay = HedgeDelay(MIN_FILTERED_SEARCH_HEDGE_DELAY)
-        self.batch_hedge_delay = HedgeDelay(MIN_SCAN_HEDGE_DELAY)
+        self.batch_hedge_delay = HedgeDelay(MIN_SCAN_HEDGE_DELAY, is_large=True)
         self.scan_hedge_delay = HedgeDelay(MIN_SCAN_HEDGE_DELAY)
         self.retry_budget = RetryBudget(runtime.get_time())
         self.tasks = TaskSet()

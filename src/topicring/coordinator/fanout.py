@@ -50,6 +50,9 @@ MAX_UNANSWERED_RANGES = 8
 MIN_CALL_TIMEOUT = 1.0
 # Of a read's remaining time. With less, a range whose members are all slow gets futile hedges.
 MAX_HEDGE_DELAY_SHARE = 7 / 8
+# Likewise, between two hedges of a large call. If two members are late, the cause is probably its
+# size, and neither a member's work nor a relay's receipt of the reply is visible here.
+LARGE_REPEAT_DELAY_SHARE = 1 / 4
 TIMER_RESOLUTION = 0.001
 _THREE_CLOCK = LeaseMode.THREE_CLOCK  # An enum's attributes are slow.
 
@@ -344,7 +347,10 @@ class Fanout(Generic[Request, Reply]):
             delay = self._get_hedge_delay(now)
             if not self._context.replicas.is_direct(peer):
                 delay += self._context.endpoint.get_round_trip(peer) or delay
-            subrequest.retry_time = now + delay * 2 ** len(subrequest.pending_names)
+            delay *= 2 ** len(subrequest.pending_names)
+            if subrequest.pending_names and self._hedge_delay.is_large:
+                delay = max(delay, LARGE_REPEAT_DELAY_SHARE * (self._deadline - now))
+            subrequest.retry_time = now + delay
             subrequest.call_count += 1
             subrequest.tried_names += (peer.name,)
             subrequest.pending_names += (peer.name,)

@@ -27,9 +27,17 @@ MAX_TOKENS = 100.0
 class HedgeDelay:
     """Follows the median duration of the recent calls of one kind."""
 
-    __slots__ = ("_min_seconds", "_samples_until_update", "durations", "margin", "seconds")
+    __slots__ = (
+        "_min_seconds",
+        "_samples_until_update",
+        "durations",
+        "is_large",
+        "margin",
+        "seconds",
+    )
 
-    def __init__(self, min_seconds: float) -> None:
+    def __init__(self, min_seconds: float, is_large: bool = False) -> None:
+        self.is_large = is_large  # Such a call may take seconds, or have a reply of several MB.
         self.seconds = min_seconds
         self.margin = min_seconds  # For a call whose round trip has passed.
         self._min_seconds = min_seconds
