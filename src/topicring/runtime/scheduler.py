@@ -2,8 +2,9 @@
 
 The work of a request is a generator that yields after each bounded *step*. It runs only while its
 request awaits it, so a request that expires or is cancelled does no further step. The next *turn*
-goes to the client that has used the least time since it became active, and among that client's
-jobs to the one that has used the least. See journal/costly-requests.md.
+goes to the client that has used the least time since it became active. A client's turns alternate
+between the job that has used the least, so that a cheap one ends soon, and its *favoured* job, so
+that some end in time in an overload. See journal/costly-requests.md.
 """
 
 import asyncio
@@ -31,6 +32,8 @@ class Client:
     id: Hashable
     virtual_time: float  # Start-time fair queueing: it rises by the duration of each turn.
     job_count: int = 0
+    turn_count: int = 0
+    favoured_sequence: int | None = None  # Of a job that stays so until it ends.
 
 
 @dataclass(slots=True)
@@ -38,14 +41,6 @@ class Job:
     client: Client
     sequence: int
     used_time: float = 0.0
-
-    def get_priority(self) -> tuple[float, int, int]:
-        """Jobs whose times are within a factor of 4 run in the order of their arrival.
-
-        With exact times, equal jobs would all end together, and in an overload all too late.
-        """
-        level = (int(self.used_time / SLICE_DURATION).bit_length() + 1) // 2
-        return self.client.virtual_time, level, self.sequence
 
 
 class FairScheduler:
@@ -79,9 +74,12 @@ class FairScheduler:
             client = self._clients[client_id] = Client(client_id, self._virtual_time)
         client.job_count += 1
         self.job_count += 1
+        job = Job(client, next(self._sequence))
         try:
-            yield Job(client, next(self._sequence))
+            yield job
         finally:
+            if client.favoured_sequence == job.sequence:
+                client.favoured_sequence = None
             self.job_count -= 1
             client.job_count -= 1
             if not client.job_count:
@@ -149,7 +147,18 @@ class FairScheduler:
             self._is_busy = False
 
     def _grant_turn(self) -> None:
-        if waiters := [waiter for waiter in self._waiters if not waiter.done()]:
-            min(waiters, key=lambda waiter: self._waiters[waiter].get_priority()).set_result(None)
-        else:
+        waiters = [(waiter, job) for waiter, job in self._waiters.items() if not waiter.done()]
+        if not waiters:
             self._is_busy = False
+            return
+        client = min((job.client for _, job in waiters), key=lambda client: client.virtual_time)
+        waiters = [entry for entry in waiters if entry[1].client is client]
+        client.turn_count += 1
+        if client.turn_count % 2:
+            waiter, _ = min(waiters, key=lambda entry: entry[1].used_time)
+        else:
+            # The newest job has the most time left. In an overload, the oldest is about to expire.
+            favoured = [entry for entry in waiters if entry[1].sequence == client.favoured_sequence]
+            waiter, job = max(favoured or waiters, key=lambda entry: entry[1].sequence)
+            client.favoured_sequence = job.sequence
+        waiter.set_result(None)

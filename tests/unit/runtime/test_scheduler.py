@@ -55,7 +55,7 @@ async def test_cheap_job_precedes_the_costly_ones_of_its_client_which_end_one_by
     costly_jobs = [worker.start_job("client", 60) for _ in range(10)]
     await asyncio.sleep(0.05)
     first_slice = worker.now / SLICE_DURATION
-    assert await worker.start_job("client", 2) - first_slice <= 4
+    assert await worker.start_job("client", 2) - first_slice <= 7  # It needs 3 turns.
     assert min(await asyncio.gather(*costly_jobs)) < 0.5 * 10 * 60
 
 
@@ -83,3 +83,14 @@ def test_clients_leave_jobs_for_a_new_one():
                     scheduler.check_job_limit(client_id, 32)
                     jobs.enter_context(scheduler.open_job(client_id))
         scheduler.check_job_limit("fourth", 32)
+
+
+@run_in_virtual_time
+async def test_some_jobs_end_in_time_in_a_lasting_overload():
+    """A turn takes 1 ms, so this load is 5 times the capacity."""
+    worker, tasks = Worker(), []
+    for _ in range(100):
+        tasks.append(asyncio.create_task(asyncio.wait_for(worker.start_job("client", 49), 0.2)))
+        await asyncio.sleep(0.01)
+    results = await asyncio.gather(*tasks, return_exceptions=True)
+    assert sum(isinstance(result, int) for result in results) >= 8
