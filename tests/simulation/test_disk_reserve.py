@@ -1,11 +1,14 @@
 import asyncio
+from unittest import mock
 
 import pytest
 
 from tests.support.simulation.limit_steps import fill_disks
 from tests.support.simulation.script import define_script_test
-from topicring.model.errors import InsufficientStorageError
+from topicring.balancing.balancer import Balancer
+from topicring.model.errors import InsufficientStorageError, OverloadedError
 from topicring.protocol.steps import Abort
+from topicring.replica.writes.pacing import GrowthLimit
 
 
 @define_script_test(5)
@@ -31,6 +34,25 @@ async def test_full_group_refuses_only_registrations_until_it_has_room(controlle
     await asyncio.sleep(5.0)
     assert followers[2].peer.get_status().warnings == ()
     await controller.send_write(request, leader)
+
+
+@define_script_test(5)
+async def test_full_group_that_is_about_to_shed_rows_asks_for_a_retry(controller):
+    [group_id] = controller.get_group_ids()
+    leader, *followers = controller.get_voters(group_id)
+    key = controller.get_key(controller.get_interval(group_id))
+    vectors = [controller.client.history.get_vector(key)]
+    await fill_disks(followers[:3])
+    for is_overdue, expected_type in ((False, OverloadedError), (True, InsufficientStorageError)):
+        limit = GrowthLimit(max_use=0.85, row_use=0.01, is_overdue=is_overdue)
+        request = controller.client.create_registration("publisher", vectors, ["new"])
+        with mock.patch.object(Balancer, "get_growth_limit", return_value=limit):
+            await asyncio.sleep(2.0)
+            [result] = await request.send(leader.peer.coordinator, 2.0)
+        assert type(result) is expected_type
+    for node in followers[:3]:
+        node.drive.capacity_bytes *= 2
+    await asyncio.sleep(5.0)
 
 
 @define_script_test(5, 5)

@@ -289,7 +289,7 @@ async def test_split_by_writes_keeps_a_publishers_markers_together(controller):
     for group_id in portal.group_ids:
         [replica] = [n.replica for n in controller.get_voters(group_id) if n.replica.log.is_leader]
         state, cut = replica.state, build_split_cut(2, "writes")
-        edge = find_edge(cut, state.interval, state.table, replica.written_key_sample)
+        edge = find_edge(cut, state.interval, state.table, replica.write_meter.key_sample)
         assert not edge.start.startswith(prefix)
 
 

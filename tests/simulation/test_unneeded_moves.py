@@ -27,6 +27,43 @@ def test_restart_that_takes_a_minute_merges_no_ranges(voter_index):
     assert range_counts == [2]
 
 
+def test_restart_of_two_voters_merges_no_ranges():
+    range_counts = []
+
+    async def restart_slowly(controller):
+        controller.is_balancer_enabled = True
+        nodes = get_voters(controller)[1:3]
+        for node in nodes:
+            await node.stop()
+        await asyncio.sleep(60)
+        range_counts.append(len(controller.get_group_ids()))
+        for node in nodes:
+            node.start()
+
+    run_script(restart_slowly, (5, 5))
+    assert range_counts == [2]
+
+
+@pytest.mark.parametrize(("duration", "is_merged"), [(120.0, False), (480.0, True)])
+def test_absent_region_causes_merges_only_after_minutes(duration, is_merged):
+    range_counts = []
+
+    async def crash_region(controller):
+        controller.is_balancer_enabled = True
+        nodes = controller.exchange.nodes.values()
+        region = next(iter(nodes)).host.region
+        absent_nodes = [node for node in nodes if node.host.region == region]
+        for node in absent_nodes:
+            node.kill()
+        await asyncio.sleep(duration)
+        range_counts.append(len(controller.get_group_ids()))
+        for node in absent_nodes:
+            node.start()
+
+    run_script(crash_region, (5, 5, 5), region_count=3)
+    assert (range_counts[0] < 3) == is_merged
+
+
 @pytest.mark.parametrize(("is_killed", "duration"), [(True, 45.0), (False, 130.0)])
 def test_group_merges_if_its_voter_does_not_return(is_killed, duration):
     async def remove_voter(controller):

@@ -3,10 +3,12 @@
 from dataclasses import dataclass
 from typing import Literal
 
+from topicring.balancing.capacity import RangeSize
 from topicring.model.ring import RangeRecord
 
 Side = Literal["low", "high"]
 Basis = Literal["rows", "writes"]
+_BYTES_ONLY = RangeSize(by_bytes=1.0)
 
 
 @dataclass(frozen=True)
@@ -20,6 +22,8 @@ class Cut:
     # If set, the only boundary to take. `fallback` applies if its share is outside the window.
     boundary: bytes | None = None
     fallback: "Cut | None" = None
+    # With the basis "rows", the fractions are of the larger measure, and limit the edge by both.
+    size: RangeSize = _BYTES_ONLY
 
 
 @dataclass(frozen=True)
@@ -56,6 +60,11 @@ class HostLossMerge(Merge):
 
     As another type, it has a timer of its own: those workers return one by one.
     """
+
+
+@dataclass(frozen=True)
+class RegionLossMerge(Merge):
+    """A repair that many ranges need without most of one region, so it outwaits a partition."""
 
 
 @dataclass(frozen=True)

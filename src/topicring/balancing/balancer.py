@@ -21,9 +21,10 @@ from topicring.balancing.actions import (
     Merge,
     ReleaseMembers,
     Shift,
+    Split,
 )
 from topicring.balancing.alignment import compute_alignment_probability
-from topicring.balancing.capacity import TARGET_USE, CapacityModel, measure_sizes
+from topicring.balancing.capacity import TARGET_USE, CapacityModel
 from topicring.balancing.counts import compute_range_count
 from topicring.balancing.history import STALL_TIMEOUT, RingHistory
 from topicring.balancing.members import (
@@ -79,6 +80,8 @@ LIMITED_SIZE_RATIO = 4.0  # Above this, a range slows bulk writes until it has s
 CLAIMED_SIZE_RATIO = 1.6
 # Above this share of its capacity, a range slows bulk writes while peers are being regrouped.
 MAX_REGROUPING_USE = 0.25
+# A nearly full range expects a handoff for this long, which outlasts the exclusion of a neighbour.
+SHEDDING_TIMEOUT = 90.0
 
 
 def choose_group(
@@ -115,6 +118,8 @@ class Balancer:
         self.unsuitable_names: frozenset[str] = frozenset()  # See `find_unsuitable_names`.
         self._fair_share = 1.0  # This range's fair size over the mean.
         self._growth_limit = GrowthLimit()  # As of the last plan.
+        # The generation, and when the range was last new or not nearly full.
+        self._last_progress = -1, -math.inf
         self._manifest = manifest
         self._rng = rng
         self._map_revision: int | None = None
@@ -192,6 +197,9 @@ class Balancer:
                         return None
                     backoff = 2 * self._get_alignment_backoff(own)[1] or MIN_ALIGNMENT_BACKOFF
                     self._last_alignment = own.generation, now, min(backoff, MAX_ALIGNMENT_BACKOFF)
+                if isinstance(action, Shift | Split):
+                    cut = dataclasses.replace(action.cut, size=view.measured_sizes[own.group_id])
+                    return dataclasses.replace(action, cut=cut)
                 return action
         return None
 
@@ -235,8 +243,9 @@ class Balancer:
         records = (get_current_records(range_map) | {own.group_id: own}).values()
         model = CapacityModel(self._manifest.dimensions, records)
         max_size = TARGET_USE * model.compute_group_capacity(request.claimant.members)
-        max_share = max_size / max(1.0, measure_sizes(records)[own.group_id])
-        return build_split_cut(request.piece_count, request.basis, max_share)
+        size = model.measure_size(own)
+        cut = build_split_cut(request.piece_count, request.basis, max_size / max(1.0, *size))
+        return dataclasses.replace(cut, size=size)
 
     def _propose_actions(
         self, view: RingView, own: RangeRecord, now: float, leaving_count: int
@@ -245,10 +254,11 @@ class Balancer:
         limits = self._history.update_limits(view, now)
         stalled_ids = self._history.get_stalled_ids()
         regrouping = self._plan_regrouping(view, index, stalled_ids, now)
-        if self._history.is_regrouping(now):
+        is_split_due = view.range_count < limits.min_count
+        if is_regrouping := self._history.is_regrouping(now):
             # The last split would take the learners that the exchanges need.
             limits = dataclasses.replace(limits, min_count=limits.min_count - 1)
-        plan = plan_ranges(view, limits, stalled_ids)
+        plan = plan_ranges(view, limits, stalled_ids, self._history.get_suspect_ids())
         quotas = MemberQuotas(view, plan, self._history.are_members_moving(now))
         donations = plan_donations(view, plan, quotas, stalled_ids)
         voter_donations: Counter[tuple[int, int]] = Counter()
@@ -276,7 +286,10 @@ class Balancer:
                 if is_repair:
                     return
         is_stable = view.range_count >= limits.min_count and not self._is_ring_changing(view, now)
-        if regrouping.merge and regrouping.merge[0] == index and is_stable:
+        # Nothing guarantees that the next split forms better groups. This merge ends the group
+        # that has seen the rows grow, so it cannot repeat while their number stays the same.
+        is_due = is_stable and self._history.have_rows_grown
+        if regrouping.merge and regrouping.merge[0] == index and is_due:
             yield ReleaseMembers(view.records[regrouping.merge[1]]), REGROUPING_MERGE_DELAY
         for source, target in plan.merge_targets.items():
             if target == index:
@@ -287,9 +300,13 @@ class Balancer:
         elif plan.piece_counts[index] > 1:
             is_growing = self._history.is_peer_count_rising(now)
             yield from propose_split(view, index, plan.piece_counts[index], is_growing)
+            if index in plan.shifts:
+                yield from propose_shift(view, index, *plan.shifts[index])
         elif index in plan.shifts:
             yield from propose_shift(view, index, *plan.shifts[index])
-        elif view.live_counts[index] > quotas.for_load[index]:
+        elif view.live_counts[index] > quotas.for_load[index] and not (
+            is_regrouping and is_split_due  # The split would take the same learners back.
+        ):
             if not (plan.merge_targets or plan.has_splits or limits.spare_count):
                 yield from self._propose_region_move(view, quotas, index, now)
             yield from self._propose_placement(view, index, now)
@@ -308,15 +325,28 @@ class Balancer:
             names = regrouping.promoted_names | regrouping.excluded_names
             view.reserve_learners(names, regrouping.supplier_indices)
         self.unsuitable_names = regrouping.find_unsuitable_names(view, index)
-        size, fair_size = view.sizes[index], view.fair_sizes[index]
-        self._fair_share = fair_size / view.mean_size if view.is_constrained else 1.0
+        self._fair_share = view.fair_sizes[index] / view.mean_size if view.is_constrained else 1.0
         is_regrouping = self._history.is_regrouping(now) or regrouping.merge is not None
-        row_count = view.records[index].load.descriptor_count
-        self._growth_limit = GrowthLimit(
-            is_regrouping and size > MAX_REGROUPING_USE * view.capacities[index],
-            max(view.max_sizes[index], fair_size + MIN_EXCESS_ROWS) * (row_count + 1) / (size + 1),
-        )
+        self._growth_limit = self._build_growth_limit(view, index, is_regrouping, now)
         return regrouping
+
+    def _build_growth_limit(
+        self, view: RingView, index: int, is_regrouping: bool, now: float
+    ) -> GrowthLimit:
+        record, capacity = view.records[index], view.capacities[index]
+        size = view.measured_sizes[record.group_id]
+        max_size = max(view.max_sizes[index], view.fair_sizes[index] + MIN_EXCESS_ROWS)
+        if max(size) <= max_size or record.generation != self._last_progress[0]:
+            self._last_progress = record.generation, now
+        if capacity == math.inf:
+            return GrowthLimit()
+        return GrowthLimit(
+            is_limited=is_regrouping and max(size) > MAX_REGROUPING_USE * capacity,
+            max_use=max_size / capacity,
+            row_use=size.by_rows / capacity / max(1, record.load.descriptor_count),
+            byte_use=size.by_bytes / capacity / (record.load.byte_count or math.inf),
+            is_overdue=now > self._last_progress[1] + SHEDDING_TIMEOUT,
+        )
 
     def _is_ring_changing(self, view: RingView, now: float) -> bool:
         """Return whether peers may be about to become learners."""

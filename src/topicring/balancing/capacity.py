@@ -1,37 +1,73 @@
 """How many rows each peer can hold, and each range's fair share of the rows. Pure.
 
-Sizes and capacities are bytes, in units of the ring's average row.
+Sizes and capacities are in units of the ring's average row.
 """
 
 import functools
 import math
 from collections.abc import Collection, Sequence
 from itertools import accumulate
+from typing import NamedTuple
 
 from topicring.balancing.counts import count_spare_peers
 from topicring.index.merge_policy import estimate_segment_rows
 from topicring.model.capacity import UNKNOWN_LEVEL, decode_capacity
-from topicring.model.ring import VOTER_COUNT, GroupId, Member, PeerInfo, RangeRecord
+from topicring.model.ring import VOTER_COUNT, Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.protocol.state_size import StateSize
 
 # A range's fair size stays at this share of its capacity, while any other range has more room.
 TARGET_USE = 0.6
+# While every peer could hold this many times the mean range, capacities change no decision.
+AMPLE_CAPACITY_RATIO = 8.0
 
 
-def measure_sizes(records: Collection[RangeRecord]) -> dict[GroupId, float]:
-    loads = [record.load for record in records if record.load.byte_count]
+class RangeSize(NamedTuple):
+    """A range's size by each of two measures. The larger one counts."""
+
+    by_bytes: float  # Follows the encoded sizes of its rows, as the disk does.
+    by_rows: float = 0.0  # Follows their number, as the memory does: long metadata is on the disk.
+
+
+class _RowCost(NamedTuple):
+    """What one row takes of the memory or of the disk."""
+
+    used_bytes: float
+    reserve_bytes: float  # The reserve for a merge grows with the rows, up to one segment.
+    segment_rows: float
+
+    def count_rows(self, level: int) -> float:
+        byte_count = decode_capacity(level)
+        return max(
+            byte_count / (self.used_bytes + self.reserve_bytes),
+            (byte_count - self.reserve_bytes * self.segment_rows) / self.used_bytes,
+        )
+
+
+def _measure_row_costs(dimensions: int, loads: Sequence[RangeLoad]) -> tuple[_RowCost, _RowCost]:
+    """Return the mean cost of the rows of `loads` in memory, and on the disk."""
+    sizes = list(map(StateSize.from_load, loads))
     row_count = sum(load.descriptor_count for load in loads)
-    rows_per_byte = row_count / max(1, sum(load.byte_count for load in loads))
-    # A follower's record has a row count only.
-    return {
-        record.group_id: record.load.byte_count * rows_per_byte
-        or float(record.load.descriptor_count)
-        for record in records
-    }
+    row_bytes = sum(size.byte_count for size in sizes) / row_count
+    segment_rows = estimate_segment_rows(dimensions, row_bytes)
+    merged_count = sum(min(segment_rows, size.byte_count / row_bytes) for size in sizes)
+
+    def compute_cost(costs: list[tuple[int, int]]) -> _RowCost:
+        used_bytes, reserve_bytes = map(sum, zip(*costs, strict=True))
+        return _RowCost(max(1, used_bytes) / row_count, reserve_bytes / merged_count, segment_rows)
+
+    return (
+        compute_cost([(size.memory_bytes, size.reserve_memory_bytes) for size in sizes]),
+        compute_cost([(size.snapshot_bytes, size.reserve_disk_bytes) for size in sizes]),
+    )
+
+
+def _is_measured(load: RangeLoad) -> bool:
+    """A follower's record has a row count only."""
+    return bool(load.byte_count and load.descriptor_count)
 
 
 class CapacityModel:
-    """Converts a peer's memory and disk to rows, at the cost of the rows in `records`.
+    """Converts a peer's memory and disk to rows, at the mean cost of the rows in `records`.
 
     Every capacity is infinite without rows, and until all members have published their levels.
     """
@@ -40,39 +76,21 @@ class CapacityModel:
         peers = [member.peer for record in records for member in record.members]
         memory_level = min([peer.memory_level for peer in peers], default=UNKNOWN_LEVEL)
         disk_level = min([peer.disk_level for peer in peers], default=UNKNOWN_LEVEL)
-        loads = [
-            record.load
-            for record in records
-            if record.load.byte_count and record.load.descriptor_count
-        ]
+        loads = [record.load for record in records if _is_measured(record.load)]
+        row_count = sum(load.descriptor_count for load in loads)
         self.min_capacity = math.inf  # No member has less.
+        self._dimensions = dimensions
+        self._rows_per_byte = row_count / max(1, sum(load.byte_count for load in loads))
+        self._shortage = 0.0  # Rises above 1 once a peer cannot hold AMPLE_CAPACITY_RATIO ranges.
         if UNKNOWN_LEVEL in (memory_level, disk_level) or not loads:
             return
-        sizes = list(map(StateSize.from_load, loads))
-        row_count = sum(load.descriptor_count for load in loads)
-        row_bytes = sum(size.byte_count for size in sizes) / row_count
-        segment_rows = estimate_segment_rows(dimensions, row_bytes)
-        merged_count = sum(min(segment_rows, size.byte_count / row_bytes) for size in sizes)
-
-        def count_rows(used_bytes: int, reserve_bytes: int, level: int) -> float:
-            """The reserve for a merge grows with the rows, up to one segment."""
-            row_cost, reserve_cost = max(1, used_bytes) / row_count, reserve_bytes / merged_count
-            byte_count = decode_capacity(level)
-            return max(
-                byte_count / (row_cost + reserve_cost),
-                (byte_count - reserve_cost * segment_rows) / row_cost,
-            )
-
         self._count_memory_rows, self._count_disk_rows = (
-            functools.cache(functools.partial(count_rows, *map(sum, zip(*costs, strict=True))))
-            for costs in (
-                [(size.memory_bytes, size.reserve_memory_bytes) for size in sizes],
-                [(size.snapshot_bytes, size.reserve_disk_bytes) for size in sizes],
-            )
+            functools.cache(cost.count_rows) for cost in _measure_row_costs(dimensions, loads)
         )
         self.min_capacity = min(
             self._count_memory_rows(memory_level), self._count_disk_rows(disk_level)
         )
+        self._shortage = AMPLE_CAPACITY_RATIO * row_count / len(records) / self.min_capacity
 
     def compute_capacity(self, peer: PeerInfo) -> float:
         if self.min_capacity == math.inf:
@@ -86,18 +104,43 @@ class CapacityModel:
         voters = (member.peer for member in members if member.is_voter)
         return min(map(self.compute_capacity, voters), default=math.inf)
 
+    def count_own_rows(self, record: RangeRecord, peers: Sequence[PeerInfo]) -> tuple[float, float]:
+        """Return how many rows like those of `record` fit the memory, and the disk, of `peers`."""
+        if self.min_capacity == math.inf or not peers:
+            return math.inf, math.inf
+        memory_level = min([peer.memory_level for peer in peers])
+        disk_level = min([peer.disk_level for peer in peers])
+        if not _is_measured(record.load):
+            return self._count_memory_rows(memory_level), self._count_disk_rows(disk_level)
+        memory_cost, disk_cost = _measure_row_costs(self._dimensions, [record.load])
+        return memory_cost.count_rows(memory_level), disk_cost.count_rows(disk_level)
+
+    def measure_size(self, record: RangeRecord) -> RangeSize:
+        """Return the average rows that would fill the voters of `record` as much as its own do.
+
+        While capacities are ample, ranges are balanced by their bytes instead. The weights of the
+        two change continuously with the ring's rows, so that no single row reorders the ranges.
+        """
+        row_count = record.load.descriptor_count
+        if not _is_measured(record.load):
+            return RangeSize(float(row_count))
+        byte_size = record.load.byte_count * self._rows_per_byte / max(1.0, self._shortage)
+        if not (self._shortage and (voters := _list_voters(record))):
+            return RangeSize(byte_size)
+        size = row_count * self.compute_group_capacity(record.members) * min(1.0, self._shortage)
+        memory_rows, disk_rows = self.count_own_rows(record, voters)
+        return RangeSize(max(byte_size, size / disk_rows), size / memory_rows)
+
+
+def _list_voters(record: RangeRecord) -> list[PeerInfo]:
+    return [member.peer for member in record.members if member.is_voter]
+
 
 def estimate_row_capacities(dimensions: int, records: Sequence[RangeRecord]) -> list[int | None]:
     """Return how many rows like its own each range can hold; None if that is unknown."""
-    model, sizes = CapacityModel(dimensions, records), measure_sizes(records)
-
-    def count_rows(record: RangeRecord) -> int | None:
-        capacity, size = model.compute_group_capacity(record.members), sizes[record.group_id]
-        if capacity == math.inf:
-            return None
-        return int(capacity * record.load.descriptor_count / size if size else capacity)
-
-    return list(map(count_rows, records))
+    model = CapacityModel(dimensions, records)
+    counts = (min(model.count_own_rows(record, _list_voters(record))) for record in records)
+    return [None if count == math.inf else int(count) for count in counts]
 
 
 def compute_fair_sizes(capacities: Sequence[float], row_count: float) -> list[float]:

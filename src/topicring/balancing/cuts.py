@@ -1,9 +1,11 @@
 """Converts a `Cut`, the balancer's share of a range, to an interval of keys."""
 
-from collections.abc import Callable, Iterable
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from topicring.balancing.actions import Cut
 from topicring.curve.interval import KEY_BYTES, Interval, decode_boundary, find_shortest_boundary
@@ -22,11 +24,11 @@ def find_edge(
         edge = _find_fixed_edge(cut, cut.boundary, interval, rows)
         if edge or cut.fallback is None:
             return edge
-        cut = cut.fallback
-    sample = sorted({key for key in written_keys if key in interval})
+        cut = replace(cut.fallback, size=cut.size)
+    sample = sorted(key for key in written_keys if key in interval)
     row_count = rows.count_rows(interval)
-    if cut.basis == "writes" and len(sample) >= MIN_KEY_COUNT:
-        boundary = _find_boundary(cut, len(sample), sample.__getitem__)
+    if cut.basis == "writes" and len(set(sample)) >= MIN_KEY_COUNT:
+        boundary = _find_write_boundary(cut, sample)
     elif row_count >= MIN_KEY_COUNT:
         boundary = _find_boundary(
             _convert_to_row_shares(cut, interval, rows),
@@ -63,13 +65,35 @@ def _build_edge(cut: Cut, interval: Interval, boundary: bytes) -> Interval:
 
 
 def _convert_to_row_shares(cut: Cut, interval: Interval, rows: RowStatistics) -> Cut:
-    """The balancer's shares are of bytes, and the rows at an edge may be larger than the rest."""
-    sizes = np.array(rows.sample_row_bytes(interval, _SIZE_SAMPLE_COUNT))
-    totals = np.cumulative_sum(sizes if cut.side == "low" else sizes[::-1], include_initial=True)
-    low, high = np.interp(
-        [cut.min_fraction, cut.max_fraction], totals / totals[-1], np.linspace(0, 1, len(totals))
-    ).tolist()
+    """The balancer's shares are of `cut.size`, and the rows at an edge may differ from the rest."""
+    if not any(cut.size):  # The record predates the range's first rows.
+        return cut
+    byte_shares = _accumulate_shares(cut, rows.sample_row_bytes(interval, _SIZE_SAMPLE_COUNT))
+    row_shares = np.linspace(0, 1, len(byte_shares))
+    sizes = np.maximum(cut.size.by_bytes * byte_shares, cut.size.by_rows * row_shares)
+    return _convert_shares(cut, sizes / sizes.max())
+
+
+def _accumulate_shares(cut: Cut, weights: Sequence[int]) -> NDArray[np.float64]:
+    """Return the share of `weights`, in key order, between the side of `cut` and each position."""
+    ordered = np.array(weights if cut.side == "low" else weights[::-1], np.float64)
+    totals = np.cumulative_sum(ordered, include_initial=True)
+    return totals / float(totals[-1])
+
+
+def _convert_shares(cut: Cut, shares: NDArray[np.float64]) -> Cut:
+    """Return `cut` with shares of the positions, which have the ascending `shares` of its basis."""
+    fractions = [cut.min_fraction, cut.max_fraction]
+    low, high = np.interp(fractions, shares, np.linspace(0, 1, len(shares))).tolist()
     return replace(cut, min_fraction=low, max_fraction=high)
+
+
+def _find_write_boundary(cut: Cut, sample: list[bytes]) -> bytes:
+    """`sample` is ascending, and has each key as often as it was written."""
+    keys, counts = zip(*Counter(sample).items(), strict=True)
+    return _find_boundary(
+        _convert_shares(cut, _accumulate_shares(cut, counts)), len(keys), keys.__getitem__
+    )
 
 
 def _find_boundary(cut: Cut, key_count: int, get_key: Callable[[int], bytes]) -> bytes:

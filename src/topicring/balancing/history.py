@@ -33,6 +33,8 @@ MERGE_ROW_MARGIN = 1.5
 REPAIR_SHRINK_DELAY = 120.0
 # The ring is loading while its row count grows by this factor within TRANSIT_WINDOW.
 LOADING_GROWTH = 1.02
+# The growth of the rows, during one leader's term, that allows it a merge for regrouping.
+REGROUPING_GROWTH = 1.1
 # A value of 2 avoids about half of a bulk load's shifts, but a large ring settles 20-50 s later.
 # Raise it if the write freezes of handoffs limit the load rate. See journal/balancing-policy.md.
 LOADING_TRIGGER_RATIO = TRIGGER_RATIO
@@ -77,6 +79,7 @@ class RingHistory:
         self._samples: deque[_Sample] = deque()
         # Seconds that a group has had a part in the plan, by (id, generation, configuration index).
         self._waiting_times: dict[tuple[GroupId, int, int], float] = {}
+        self._suspect_keys: set[tuple[GroupId, int, int]] = set()  # Those that have ever stalled.
         self._awaiting_ids: set[GroupId] = set()  # Timed only for awaiting a spare group.
         self._last_seen_times: dict[GroupId, float] = {}
         self._capacities: dict[GroupId, float] = {}  # Of those groups, while it limits the ring.
@@ -89,6 +92,8 @@ class RingHistory:
         self._replay_deadline = -math.inf
         self._tracked_at = 0.0
         self._peak_time = 0.0
+        self._lowest_row_count = math.inf
+        self.have_rows_grown = False  # By REGROUPING_GROWTH, since the lowest count.
 
     def update_limits(self, view: RingView, now: float) -> RangeLimits:
         """Record `view`, add the spare groups to it, and return the limits for its plan."""
@@ -109,7 +114,7 @@ class RingHistory:
         eligible_member_count = member_count - _count_ineligible_peers(view)
         required_count = retained_count = 1
         if view.is_constrained:
-            capacities, row_count = view.peer_capacities, view.row_count
+            capacities, row_count = view.peer_capacities, view.total_size
             required_count = count_required_ranges(capacities, row_count, SPLIT_PEER_SHARE)
             retained_count = count_required_ranges(
                 capacities, MERGE_ROW_MARGIN * row_count, MERGE_PEER_SHARE
@@ -128,6 +133,12 @@ class RingHistory:
         while samples[0].time < now - SHRINK_WINDOW:
             samples.popleft()
         recent = [sample for sample in samples if sample.time >= now - TRANSIT_WINDOW]
+        if len(recent) < len(
+            samples
+        ):  # Beside a handoff, one map may count rows twice or miss them.
+            row_counts = [sample.row_count for sample in recent]
+            self._lowest_row_count = min(self._lowest_row_count, max(row_counts))
+            self.have_rows_grown = min(row_counts) > REGROUPING_GROWTH * self._lowest_row_count
         min_count = min(
             compute_range_count(
                 view.manifest, max(sample.live_count for sample in recent), required_count
@@ -175,6 +186,10 @@ class RingHistory:
     def get_stalled_ids(self) -> set[GroupId]:
         return {key[0] for key, seconds in self._waiting_times.items() if seconds > STALL_TIMEOUT}
 
+    def get_suspect_ids(self) -> set[GroupId]:
+        """Return the groups that have stalled, and whose range and members are still the same."""
+        return {key[0] for key in self._suspect_keys}
+
     def track_assignments(
         self, view: RingView, plan: RangePlan, donations: Collection[tuple[int, int]], now: float
     ) -> None:
@@ -193,6 +208,7 @@ class RingHistory:
                 self._awaiting_ids.add(view.records[awaiting].group_id)
             actors.add(awaiting)
         previous, self._waiting_times = self._waiting_times, {}
+        suspect_keys, self._suspect_keys = self._suspect_keys, set()
         for index, record in enumerate(view.records):
             key = record.group_id, record.generation, record.configuration_index
             seconds = previous.get(key, -elapsed) + elapsed
@@ -201,6 +217,8 @@ class RingHistory:
                 plan.piece_counts[index] > 1 and (index in recipients or view.can_split(index))
             )
             is_stalled = previous.get(key, 0.0) > STALL_TIMEOUT
+            if is_stalled or key in suspect_keys:
+                self._suspect_keys.add(key)
             if is_stalled:
                 if seconds < STALL_TIMEOUT + STALL_DURATION:
                     self._waiting_times[key] = seconds

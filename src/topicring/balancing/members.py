@@ -224,7 +224,8 @@ def find_placement_recipients(view: RingView, donor: int, indices: Sequence[int]
     return [
         index
         for index, spread in spreads.items()
-        if any(
+        if not view.is_leaderless[index]
+        and any(
             spread.compute_gain(peer) > loss and capacity >= view.min_member_capacities[index]
             for peer, capacity, loss in offers
         )

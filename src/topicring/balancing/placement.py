@@ -183,6 +183,14 @@ def find_spreading_replacement(
         if voter.id == leader_id or not (candidates := _list_possible_voters(learners, others)):
             continue
         spread = Spread(others, aliases, unsuitable_names)
+        # A voter that awaits a larger learner yields to a small one only for a domain's limit.
+        violations = spread.list_violations(voter.peer)
+        candidates = [
+            member
+            for member in candidates
+            if member.peer.name not in unsuitable_names
+            or spread.list_violations(member.peer) < violations
+        ]
         # Only learners move, and another group can use a lone peer, but perhaps not a sibling.
         ranks = {
             member: (

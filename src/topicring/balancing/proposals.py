@@ -10,6 +10,7 @@ from topicring.balancing.actions import (
     Cut,
     HostLossMerge,
     Merge,
+    RegionLossMerge,
     ReleaseMembers,
     Relocate,
     Shift,
@@ -25,6 +26,7 @@ from topicring.balancing.view import RingView
 from topicring.model.ring import (
     VOTER_COUNT,
     can_adopt_keys,
+    get_expected_members,
     get_live_members,
     would_merge_exclude_peers,
 )
@@ -42,6 +44,8 @@ REPAIR_DELAY = 1.5
 DONATION_DELAY = 4.0
 WRITE_SPLIT_DELAY = 6.0  # The measured rate needs this long to reflect the previous split.
 REPAIR_MERGE_DELAY = 15.0  # Longer than the restart of a peer.
+# The other regions carry its traffic meanwhile, and its return would undo the merges.
+REGION_LOSS_MERGE_DELAY = 300.0
 REGROUPING_MERGE_DELAY = 4.0
 RELEASE_MERGE_DELAY = 90.0  # Longer than a peer's upgrade. No record shows an announced stop.
 
@@ -84,10 +88,32 @@ def propose_repair_merge(
     target = records[min(ranks, key=ranks.__getitem__)]
     if leaving_count:
         yield Merge(target), MERGE_DELAY
-    elif 2 * view.max_group_count >= view.range_count:
+    elif 2 * view.max_group_count < view.range_count:
+        if has_other_credentials(view, index):
+            yield HostLossMerge(target), REMOVE_AFTER
+    elif _lacks_only_lost_regions(view, index):
+        yield RegionLossMerge(target), REGION_LOSS_MERGE_DELAY
+    else:
         yield Merge(target), REPAIR_MERGE_DELAY
-    elif has_other_credentials(view, index):
-        yield HostLossMerge(target), REMOVE_AFTER
+
+
+def _lacks_only_lost_regions(view: RingView, index: int) -> bool:
+    """A region is lost if most of its peers are missing, and enough to form a group."""
+    expected_counts, live_counts = (
+        Counter(member.peer.region for record in view.records for member in get_members(record))
+        for get_members in (get_expected_members, get_live_members)
+    )
+    lost_regions = {
+        region
+        for region, count in (expected_counts - live_counts).items()
+        if count >= VOTER_COUNT and count > live_counts[region] and len(expected_counts) > 1
+    }
+    live_members = get_live_members(record := view.records[index])
+    awaited_count = sum(
+        member.peer.region in lost_regions and member not in live_members
+        for member in get_expected_members(record)
+    )
+    return view.voter_slot_counts[index] + awaited_count >= VOTER_COUNT
 
 
 def propose_release_merge(

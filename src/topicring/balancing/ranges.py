@@ -14,7 +14,6 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
 
-from topicring.balancing.capacity import TARGET_USE
 from topicring.balancing.flows import compute_flows
 from topicring.balancing.view import FILL_RATIO, MIN_EXCESS_ROWS, RingView
 from topicring.curve.interval import Interval
@@ -78,10 +77,6 @@ class RangePlan:
     def has_splits(self) -> bool:
         return max(self.piece_counts) > 1 or bool(self.awaited_counts)
 
-    def count_parts(self, index: int) -> int:
-        """Return the number of ranges that range `index` should become."""
-        return self.piece_counts[index] + self.awaited_counts[index]
-
 
 class _Merge(NamedTuple):
     cost: float  # See `compute_spill_cost`.
@@ -103,8 +98,8 @@ def is_oversized(view: RingView, index: int, trigger_ratio: float) -> bool:
 
 
 def is_write_hot(view: RingView, index: int, margin: float = 1.0) -> bool:
-    load = view.records[index].load
-    return load.write_rate > margin * view.write_limit and load.descriptor_count > MIN_EXCESS_ROWS
+    has_rows = view.records[index].load.descriptor_count > MIN_EXCESS_ROWS
+    return has_rows and view.write_rates[index] > margin * view.write_limit
 
 
 def compute_spill_cost(view: RingView, index: int, row_count: float, max_distance: int) -> float:
@@ -126,8 +121,17 @@ def compute_spill_cost(view: RingView, index: int, row_count: float, max_distanc
     return math.inf
 
 
-def plan_ranges(view: RingView, limits: RangeLimits, stalled_ids: Container[GroupId]) -> RangePlan:
-    """Plan the handoffs that balance the ring, without the groups of `stalled_ids`."""
+def plan_ranges(
+    view: RingView,
+    limits: RangeLimits,
+    stalled_ids: Container[GroupId],
+    suspect_ids: Container[GroupId] = (),
+) -> RangePlan:
+    """Plan the handoffs that balance the ring, without the groups of `stalled_ids`.
+
+    Those of `suspect_ids` get another attempt, but no shift between other ranges relies on it.
+    Otherwise such shifts would be undone at each stall of a dead group.
+    """
     plan = RangePlan([1] * len(view.records))
     is_stalled = [record.group_id in stalled_ids for record in view.records]
     indices = range(len(view.records))
@@ -156,11 +160,15 @@ def plan_ranges(view: RingView, limits: RangeLimits, stalled_ids: Container[Grou
         plan.merge_targets[merge.source] = merge.target
         plan.relocating.add(merge.source)
         plan.awaited_counts[index] += 1
-    flows = [
-        flow
-        for run in _find_open_runs(view, usable)
-        for flow in _find_flows(view, plan, run, limits.trigger_ratio)
-    ]
+
+    def list_flows(indices: list[int]) -> list[_Flow]:
+        runs = _find_open_runs(view, indices)
+        return [flow for run in runs for flow in _find_flows(view, plan, run, limits.trigger_ratio)]
+
+    suspects = {index for index in usable if view.records[index].group_id in suspect_ids}
+    flows = list_flows([index for index in usable if index not in suspects])
+    if suspects:
+        flows += [flow for flow in list_flows(usable) if suspects & {flow.source, flow.target}]
     max_count = min(budget, max_spare_count - limits.spare_count) - len(plan.relocating)
     merging = _add_bypasses(view, plan, flows, available, max_count)
     # A range that should shift both ways begins with the larger shift.
@@ -193,13 +201,13 @@ def _take_relocation(
 
 
 def _can_combine_writes(view: RingView, first: int, second: int) -> bool:
-    write_rate = view.records[first].load.write_rate + view.records[second].load.write_rate
+    write_rate = view.write_rates[first] + view.write_rates[second]
     return write_rate < MERGED_WRITE_SHARE * view.write_limit
 
 
 def _can_shift_rows(view: RingView, first: int, second: int) -> bool:
     """Return whether no shift can undo a write split. A nearly idle range is no half of one."""
-    rates = [view.records[index].load.write_rate / view.write_limit for index in (first, second)]
+    rates = [view.write_rates[index] / view.write_limit for index in (first, second)]
     is_beside_idle = min(rates) < IDLE_WRITE_SHARE and sum(rates) < 1
     return is_beside_idle or _can_combine_writes(view, first, second)
 
@@ -225,7 +233,7 @@ def _find_flows(
     The ranges downstream of an oversized one make room at the same time. Otherwise its excess
     would cross one boundary after the other, with a round of gossip and planning for each.
     """
-    sources = {i for i in run if plan.count_parts(i) == 1 and i not in plan.merge_targets}
+    sources = {i for i in run if _count_parts(view, plan, i) == 1 and i not in plan.merge_targets}
     oversized = {index for index in sources if is_oversized(view, index, trigger_ratio)}
     if not oversized:
         return
@@ -242,6 +250,15 @@ def _find_flows(
             )
             if is_downstream and source in sources and view.is_idle(source):
                 yield _Flow(source in oversized, flow, source, target)
+
+
+def _count_parts(view: RingView, plan: RangePlan, index: int) -> int:
+    """Return the number of ranges that the flows expect range `index` to become.
+
+    Where space is short, they count on no split that lacks its members: these may never arrive.
+    """
+    is_certain = not view.is_constrained or view.can_split(index)
+    return (plan.piece_counts[index] if is_certain else 1) + plan.awaited_counts[index]
 
 
 def _compute_min_shift(view: RingView, source: int, target: int) -> float:
@@ -296,7 +313,8 @@ def _compute_excess(view: RingView, plan: RangePlan, index: int) -> float:
     """Return the rows that range `index` has beyond its capacity, after the splits and merges."""
     if index in plan.merge_targets:
         return 0.0
-    capacity, piece_count = view.compute_size_limit(index, FILL_RATIO), plan.count_parts(index)
+    capacity = view.compute_size_limit(index, FILL_RATIO)
+    piece_count = _count_parts(view, plan, index)
     excess = view.sizes[index] - piece_count * capacity
     if piece_count > 1 or (excess > capacity and not view.is_idle(index)):
         excess = min(0.0, excess)  # Later splits will take these rows.
@@ -336,7 +354,7 @@ def _add_pieces(
         (-math.inf if is_write_hot(view, index) else -weights[index], index)
         for index, record in enumerate(view.records)
         if record.group_id not in stalled_ids and max_counts[index] > 1
-        if not view.is_constrained or _can_await_split(view, index)
+        if not view.is_constrained or view.can_split(index) or view.has_founders(index)
     ]
     heapq.heapify(heap)
     while count and heap:
@@ -345,15 +363,6 @@ def _add_pieces(
         count -= 1
         if plan.piece_counts[index] < max_counts[index]:
             heapq.heappush(heap, (-weights[index] / plan.piece_counts[index], index))
-
-
-def _can_await_split(view: RingView, index: int) -> bool:
-    """A range shifts no rows while it gathers founders, so it must have room or no excess."""
-    if view.live_counts[index] >= 2 * VOTER_COUNT and view.can_split(index):
-        return True
-    is_filling = view.sizes[index] > TARGET_USE * view.capacities[index]
-    must_shift = is_filling and is_oversized(view, index, TRIGGER_RATIO)
-    return view.has_founders(index) and not must_shift
 
 
 def _measure_spans(view: RingView, tiles: Tiles) -> list[float]:

@@ -11,10 +11,10 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
 
-from topicring.balancing.capacity import compute_fair_sizes, list_tiers
+from topicring.balancing.capacity import AMPLE_CAPACITY_RATIO, compute_fair_sizes, list_tiers
 from topicring.balancing.counts import PEERS_WITHOUT_SPARES
 from topicring.balancing.spread import Spread, find_region_aliases
-from topicring.balancing.view import AMPLE_CAPACITY_RATIO, RingView
+from topicring.balancing.view import RingView
 from topicring.model.ring import VOTER_COUNT, GroupId, Member, get_live_members
 
 # A voter stays unless its group's tier is this many times larger, so that churn moves none.
@@ -76,7 +76,7 @@ class _Planner:
         # it sorts them all. A larger one does not distinguish those that have ample room.
         self._max_capacity = math.inf
         if view.peer_count > PEERS_WITHOUT_SPARES:
-            max_size = max(compute_fair_sizes(self._tiers, view.row_count))
+            max_size = max(compute_fair_sizes(self._tiers, view.total_size))
             self._max_capacity = AMPLE_CAPACITY_RATIO * max_size
         for index, record in enumerate(view.records):
             voters = [member for member in record.members if member.is_voter]
@@ -189,8 +189,10 @@ class _Planner:
         possible = (
             candidate for candidate in unused if candidate.member.peer.credential_name not in names
         )
+        # The group's leader counts its learners' regions too, and would refuse any other exchange.
+        learners = [learner.member for learner in self._list_learners(voter.range_index)]
         for candidate in islice(possible, MAX_CANDIDATE_COUNT):
-            aliases = find_region_aliases([*others, voter.member, candidate.member])
+            aliases = find_region_aliases([*others, voter.member, *learners, candidate.member])
             spread = Spread(others, aliases)
             before, after = map(spread.list_violations, (voter.member.peer, candidate.member.peer))
             if after <= before:

@@ -2,19 +2,21 @@
 
 import functools
 import math
+import operator
 import sys
 from collections.abc import Container, Iterable, Sequence
 
 from topicring.balancing.capacity import (
+    AMPLE_CAPACITY_RATIO,
     CapacityModel,
     compute_fair_sizes,
-    measure_sizes,
 )
 from topicring.balancing.counts import compute_group_size
 from topicring.balancing.spread import count_possible_groups, count_voter_slots
 from topicring.gossip.range_map import RangeMap
 from topicring.model.manifest import Manifest
 from topicring.model.ring import (
+    COPY_COUNT,
     VOTER_COUNT,
     GroupId,
     Member,
@@ -35,8 +37,6 @@ MAX_HOT_WRITE_RATE = 1000.0
 MIN_EXCESS_ROWS = 250
 # Shifts fill a range to this many times its fair size.
 FILL_RATIO = 1.1
-# While every peer could hold this many times the mean range, capacities change no decision.
-AMPLE_CAPACITY_RATIO = 8.0
 # The ratios apply in full to a range with this much room beyond its fair size, relative to that
 # size. With less, they approach 1, so that no range refuses rows while another has room.
 FULL_TOLERANCE_ROOM = 0.4
@@ -60,9 +60,9 @@ def get_current_records(range_map: RangeMap) -> dict[GroupId, RangeRecord]:
 class RingView:
     """Parallel lists with one item for each range, in key order.
 
-    Sizes are bytes, in units of the ring's average row. A row's key and vector count too, so small
-    rows are not free. Each range is measured against its *fair size*, which is the mean unless
-    the capacity of some group is too low for that.
+    Sizes are in units of the ring's average row; see `CapacityModel.measure_size`. Each range is
+    measured against its *fair size*, which is the mean unless the capacity of some group is too low
+    for that.
     """
 
     def __init__(self, manifest: Manifest, records: dict[GroupId, RangeRecord]) -> None:
@@ -83,6 +83,9 @@ class RingView:
             for group_id, handoff in self.handoffs.items()
             if handoff.partner_id not in records
         }
+        model = self.capacity_model = CapacityModel(manifest.dimensions, records.values())
+        self.measured_sizes = {key: model.measure_size(record) for key, record in records.items()}
+        self.total_size = sum(map(max, self.measured_sizes.values()))
         row_counts = self._project_handoffs(records)
         self.peer_count += len(self.split_target_ids) * VOTER_COUNT
         self.range_count = len(row_counts) + len(self.split_target_ids)
@@ -114,16 +117,22 @@ class RingView:
         reports = {group for record in records.values() for group in record.load.leaderless_groups}
         self.is_leaderless = [(record.group_id, record.term) in reports for record in self.records]
 
-        write_rates = [record.load.write_rate for record in self.records]
+        write_rates = self.write_rates = [
+            record.load.divisible_write_rate for record in self.records
+        ]
         self.write_limit = max(
             MIN_HOT_WRITE_RATE,
             min(MAX_HOT_WRITE_RATE, HOT_WRITE_SHARE * sum(write_rates)),
             HOT_WRITE_RATIO * sum(write_rates) / self.range_count,
         )
-        self.mean_size = self.row_count / self.range_count
+        self.mean_size = self.total_size / self.range_count
         self._reserved_names: Container[str] = ()
         self._measure_capacities(records)
-        self._assign_fair_sizes()
+        self._row_sizes = self.sizes = [row_counts[record.group_id] for record in self.records]
+        self._assign_limits()
+        # Space comes first: the writes of a range must not keep it, or a full one, from shifting.
+        if any(map(operator.gt, self.sizes, self.max_sizes)):
+            self.write_limit = math.inf
         self.sizes = [
             max(row_counts[record.group_id], fair_size * self._compute_write_size(rate))
             for record, rate, fair_size in zip(
@@ -158,7 +167,7 @@ class RingView:
         capacity = max(self.learner_capacities) or self.capacity_model.min_capacity
         for index in indices:
             loss = self.capacities[index] - capacity
-            if loss > 0 and self.row_count <= MAX_USE * (sum(self.capacities) - loss):
+            if loss > 0 and self.total_size <= MAX_USE * (sum(self.capacities) - loss):
                 self.capacities[index] = capacity
                 self._assign_limits()
 
@@ -216,7 +225,7 @@ class RingView:
         return neighbours
 
     def _measure_capacities(self, records: dict[GroupId, RangeRecord]) -> None:
-        model = self.capacity_model = CapacityModel(self.manifest.dimensions, records.values())
+        model = self.capacity_model
         self.is_constrained = model.min_capacity < AMPLE_CAPACITY_RATIO * self.mean_size
         self.capacities = [math.inf] * len(self.records)
         self.learner_capacities = [math.inf] * len(self.records)  # The largest; 0 without one.
@@ -256,18 +265,34 @@ class RingView:
                 min(fair, max(MIN_TOLERANCE_SHARE * fair, (capacity - fair) / FULL_TOLERANCE_ROOM))
                 for fair, capacity in pairs
             ]
-            self.max_sizes = [
-                max(MAX_USE * capacity, self.compute_size_limit(index, MAX_SIZE_RATIO))
-                for index, capacity in enumerate(self.capacities)
-            ]
+            self.max_sizes = list(map(self._compute_max_size, range(len(pairs))))
             self.min_member_capacities = [
-                min(SIMILAR_CAPACITY_SHARE * capacity, max(size, fair) / MAX_USE)
-                for size, (fair, capacity) in zip(self.sizes, pairs, strict=True)
+                max(min(SIMILAR_CAPACITY_SHARE * capacity, max(size, fair) / MAX_USE), required)
+                for size, required, (fair, capacity) in zip(
+                    self.sizes, self._required_capacities, pairs, strict=True
+                )
             ]
         self.free_row_counts = [
             self.compute_size_limit(index, FILL_RATIO) - size
             for index, size in enumerate(self.sizes)
         ]
+
+    def _compute_max_size(self, index: int) -> float:
+        """Voters refuse a handoff beyond their capacity, unless the stored rows disprove it."""
+        capacity, limit = self.capacities[index], self.compute_size_limit(index, MAX_SIZE_RATIO)
+        if self.fair_sizes[index] > capacity:
+            return limit
+        return min(capacity, max(MAX_USE * capacity, limit))
+
+    @functools.cached_property
+    def _required_capacities(self) -> list[float]:
+        """A peer joins only a range that fits it, as each does on COPY_COUNT of its voters."""
+        compute_capacity, capacities = self.capacity_model.compute_capacity, []
+        for record, size in zip(self.records, self._row_sizes, strict=True):
+            voters = (member.peer for member in record.members if member.is_voter)
+            largest = sorted(map(compute_capacity, voters), reverse=True)[:COPY_COUNT]
+            capacities.append(min([size, *largest]))
+        return capacities
 
     @functools.cached_property
     def _founder_capacity(self) -> float:
@@ -289,7 +314,7 @@ class RingView:
 
     def _project_handoffs(self, records: dict[GroupId, RangeRecord]) -> dict[GroupId, float]:
         """Return the row counts after the merges and splits in progress."""
-        row_counts = measure_sizes(records.values())
+        row_counts = {group_id: max(size) for group_id, size in self.measured_sizes.items()}
         for group_id, handoff in self.handoffs.items():
             if group_id in self.split_target_ids:
                 row_counts[group_id] /= 2

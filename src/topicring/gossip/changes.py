@@ -55,6 +55,7 @@ def is_significant_change(old: RangeRecord | None, new: RangeRecord) -> bool:
         or abs(new.load.stored_bytes - old.load.stored_bytes) > STORED_BYTE_NOISE
         or _is_significant_rate_change(old.load.query_rate, new.load.query_rate)
         or _is_significant_rate_change(old.load.write_rate, new.load.write_rate)
+        or _is_significant_rate_change(old.load.divisible_write_rate, new.load.divisible_write_rate)
     )
 
 

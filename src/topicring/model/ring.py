@@ -120,6 +120,12 @@ class RangeLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # Readers that take the calls for standby members. An index determines the links of its holder,
     # and may be vacant.
     substitute_ids: tuple[MemberId, ...] = ()
+    distinct_write_rate: float | None = None  # See `WriteMeter`. None from release 0.6.
+
+    @property
+    def divisible_write_rate(self) -> float:
+        """The write requests that splits could spread over several groups."""
+        return self.write_rate if self.distinct_write_rate is None else self.distinct_write_rate
 
     def is_healthy(self, member_id: MemberId) -> bool:
         return member_id not in self.unreachable_ids and member_id not in dict(self.impairments)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -24,7 +23,7 @@ from topicring.raft.driver.log import ReplicatedLog
 from topicring.replica.compactor import Compactor
 from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.split_rows import SplitCapture, capture_split
-from topicring.replica.meter import RateMeter, SearchMeter
+from topicring.replica.meter import SearchMeter, WriteMeter
 from topicring.replica.row_repair import RowRepairer
 from topicring.replica.sealer import Sealer
 from topicring.replica.space import SpaceMonitor
@@ -47,7 +46,6 @@ from topicring.transport.calls import fail_future, resolve_future
 
 MAINTENANCE_PERIOD = 4.0
 MAX_LOADING_QUERY_RATE = 0.1
-WRITE_SAMPLE_SIZE = 256
 # An entry that is pending for longer probably waits for the lease of a failed member to expire.
 COMMIT_WAIT_TIMEOUT = 0.25
 MIN_SHARED_PROPOSAL_BYTES = 64 << 10
@@ -113,9 +111,7 @@ class Replica:
         )
         # The uncommitted writes that this member has appended whole, by request key and row keys.
         self.appended_writes: dict[tuple[bytes, bytes], AppendedWrite] = {}
-        self.write_meter = RateMeter(context.runtime.get_time())
-        # One key of each recent write that this member led: where to cut a write-hot range.
-        self.written_key_sample: deque[bytes] = deque(maxlen=WRITE_SAMPLE_SIZE)
+        self.write_meter = WriteMeter(context.runtime.get_time)
         self._runtime = context.runtime
         self._directory = context.directory
         self._tasks = TaskSet()
@@ -302,7 +298,7 @@ class Replica:
             if self.log.is_current():
                 self._compactor.check_idle_table()
             self.search_meter.update_rates()
-            self.write_meter.update_rate(self._runtime.get_time())
+            self.write_meter.update_rates()
 
 
 async def wait_for_commit(result: asyncio.Future[object], timeout: float) -> object:

@@ -4,6 +4,7 @@ A log entry commits after a fixed delay, and a copy takes a time proportional to
 """
 
 import asyncio
+import math
 from types import SimpleNamespace
 from unittest import mock
 
@@ -16,6 +17,7 @@ from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.model.capacity import decode_capacity
 from topicring.model.errors import UnavailableError
 from topicring.model.impairment import Impairment
+from topicring.model.ring import COPY_COUNT
 from topicring.protocol import steps
 from topicring.protocol.commands import decode_command
 from topicring.protocol.handoff_messages import STEP_TIMEOUT, HandoffRefusedError
@@ -25,10 +27,10 @@ from topicring.raft.driver.log import MemberHealth
 from topicring.replica.handoff.capacity import POLL_CAPACITY, CapacityReply
 from topicring.replica.handoff.driver import CANCEL_TIMEOUT, HandoffDriver
 from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
-from topicring.replica.meter import RateMeter
+from topicring.replica.meter import RateMeter, WriteMeter
 from topicring.replica.replica import Replica
 from topicring.replica.state.range_state import RangeState
-from topicring.replica.writes.pacing import GrowthLimit
+from topicring.replica.writes.pacing import GrowthLimit, RowLoad
 from topicring.runtime.tasks import Signal
 
 COMMIT_DELAY = 0.02
@@ -38,6 +40,14 @@ ROW_BYTES = 100
 
 def get_capacity(peer):
     return decode_capacity(peer.memory_level) / ROW_BYTES
+
+
+def compute_use(peer, memory_bytes, byte_count):
+    """Return the larger of the shares of the memory and the disk of `peer`."""
+    return max(
+        memory_bytes / decode_capacity(peer.memory_level),
+        byte_count / decode_capacity(peer.disk_level),
+    )
 
 
 class ModelTable:
@@ -145,7 +155,9 @@ class ModelGroup:
         self.growth_limit = GrowthLimit()
         self.is_full = False
         self.load_paced_until = 0.0
-        self.search_meter, self.write_meter = RateMeter(model.now), RateMeter(model.now)
+        self._write_age = 0.0  # The writes of a tick are counted at its end.
+        self.search_meter = RateMeter(model.now)
+        self.write_meter = WriteMeter(lambda: model.now - self._write_age)
         self.space = SimpleNamespace(list_low_space_voters=list)
         self.next_maintenance_time = model.now
         self.last_action = None  # The last one that the balancer returned.
@@ -165,12 +177,33 @@ class ModelGroup:
     def identity(self):
         return SimpleNamespace(ring_id=1, group_id=self.id, member_id=self.log.leader.id)
 
-    @property
-    def written_key_sample(self):
-        return self.model.workload.get_written_keys()
+    def count_writes(self, keys, duration):
+        """Count one write for each of `keys`, spread over the last `duration` seconds."""
+        for index, key in enumerate(keys, 1):
+            self._write_age = duration * (1 - index / len(keys))
+            self.write_meter.count_write(key)
+
+    def compute_uses(self, added_size=None):
+        """Return the share of its capacity that each member uses."""
+        size, added = self._estimate_table_size(), added_size or StateSize(0, 0)
+        totals = size.memory_bytes + added.memory_bytes, size.byte_count + added.byte_count
+        return {member: compute_use(member.peer, *totals) for member in self.members}
+
+    def compute_refusal_use(self):
+        """Return the use of the third fullest voter. Above 1, the range refuses rows."""
+        uses = sorted(use for member, use in self.compute_uses().items() if member.is_voter)
+        return uses[-COPY_COUNT] if len(uses) >= COPY_COUNT else 0.0
+
+    def measure_rows(self):
+        size = self._estimate_table_size()
+        return RowLoad(self.state.table.row_count, size.byte_count)
 
     def get_row_rate(self):
-        return self.growth_limit.compute_row_rate(self.state.table.row_count)
+        """Return the rows a second that the leader accepts, of the size that it has."""
+        stored = self.measure_rows()
+        row = RowLoad(1, stored.byte_count / max(1, stored.row_count))
+        delay = self.growth_limit.compute_delay(stored, row)
+        return 1 / delay if delay else math.inf
 
     def elect_leader(self):
         voters = [member for member in self.members if member.is_voter]
@@ -190,10 +223,9 @@ class ModelGroup:
         self.end_term()
         self.log.leader, self.log.term = leader, self.log.term + 1
         context = self.model.build_context(self)
-        liveness = SimpleNamespace(leaderless_groups=())
         self.reconfigurator = Reconfigurator(context, self.range_map, self)
         readers = SimpleNamespace(standby_ids=(), substitute_ids=())  # Every member is a reader.
-        self._publisher = RecordPublisher(self, self, self.reconfigurator, liveness, readers)
+        self._publisher = RecordPublisher(self, self, self.reconfigurator, self.model, readers)
         with mock.patch.multiple(
             rebalancer, Balancer=self._create_balancer, HandoffDriver=ModelHandoffDriver
         ):
@@ -254,7 +286,8 @@ class ModelGroup:
         return balancer
 
     def _estimate_table_size(self):
-        return StateSize(*[ROW_BYTES * self.state.table.row_count] * 3, 0, 0)
+        byte_count = ROW_BYTES * self.model.workload.measure_size(self.interval)
+        return StateSize(byte_count, ROW_BYTES * self.state.table.row_count, byte_count, 0, 0)
 
 
 class ModelHandoffDriver(HandoffDriver):
@@ -292,9 +325,9 @@ class ModelHandoffDriver(HandoffDriver):
                 await asyncio.sleep(timeout)
                 raise UnavailableError("the claimed group has no leader")
             if method is POLL_CAPACITY:
-                row_count = group.state.table.row_count + request.added_size.byte_count / ROW_BYTES
-                voters = [member.peer for member in group.members if member.is_voter]
-                full_names = [peer.name for peer in voters if get_capacity(peer) < row_count]
+                uses = group.compute_uses(request.added_size)
+                voters = [member for member in uses if member.is_voter]
+                full_names = [voter.peer.name for voter in voters if uses[voter] > 1]
                 return CapacityReply(len(voters) - len(full_names), full_names)
             return group.rebalancer.handle_claim(request)
 

@@ -6,6 +6,7 @@ from bisect import bisect_left
 
 import numpy as np
 
+from tests.support.balancing.model_group import ROW_BYTES
 from tests.support.batches import encode_vectors
 from topicring.bench import workload
 from topicring.curve.grid import Grid
@@ -58,8 +59,10 @@ class ModelWorkload:
         self._topic_shares = {}
         self._arrival_times = np.full(len(self._keys), math.inf)
         self._weights = np.zeros(len(self._keys))
+        self._row_sizes = np.ones(len(self._keys))
         self._last_arrival_time = self._load_end_time = 0.0
-        self.query_rate = self.write_rate = self.surge_rate = 0.0
+        self._update_shares = np.zeros(len(self._keys))
+        self.query_rate = self.write_rate = self.surge_rate = self.update_rate = 0.0
         self.hot_topic = None  # Receives 30% of the queries.
         self.advance_to(0.0)
 
@@ -79,10 +82,25 @@ class ModelWorkload:
         growth = np.log(np.maximum(1.0, shares * row_count / first_row_count))
         self._arrival_times[~self._is_surge] = now + duration * growth / growth.max()
 
+    def enlarge_rows(self, start_share, end_share, factor):
+        """Give a part of the rows, in key order, `factor` times the bytes and the same memory."""
+        indices = np.flatnonzero(~self._is_surge)
+        start, end = (round(share * len(indices)) for share in (start_share, end_share))
+        self._row_sizes[indices[start:end]] = factor
+
     def start_surge(self, now, duration, writes_per_second):
         self.surge_rate = writes_per_second
         indices = self._rng.permutation(np.flatnonzero(self._is_surge))
         self._schedule_rows(indices, now, duration * writes_per_second, writes_per_second)
+
+    def start_updates(self, key_count, writes_per_second, share):
+        """Update `key_count` keys, which lie among a consecutive `share` of the rows."""
+        indices = np.flatnonzero(~self._is_surge)
+        length = max(key_count, round(share * len(indices)))
+        start = self._rng.integers(len(indices) - length + 1)
+        chosen = self._rng.choice(indices[start : start + length], key_count, replace=False)
+        self._update_shares[chosen] = 1 / key_count
+        self.update_rate = writes_per_second
 
     def postpone_load(self, now, delay):
         """Delay the rows of a bulk load that have not arrived by `now`."""
@@ -96,17 +114,33 @@ class ModelWorkload:
 
     def advance_to(self, now):
         if now < self._last_arrival_time + 1:
-            weights = np.where(self._arrival_times <= now, self._weights, 0.0)
-            self._rows_below = np.append(0, np.cumsum(weights).round().astype(int))
+            self._set_row_counts(np.where(self._arrival_times <= now, self._weights, 0.0))
+
+    def set_loaded_share(self, share, row_count, is_sorted):
+        """Load a `share` of `row_count` rows at once, in place of a scheduled load."""
+        sample_count = len(self._keys) - SURGE_SAMPLE_COUNT
+        weights = ~self._is_surge * row_count / sample_count
+        if is_sorted:
+            share = np.clip(share * sample_count - self._sorted_ranks, 0, 1)
+        self._last_arrival_time = -math.inf
+        self._set_row_counts(share * weights)
 
     def count_rows(self, interval):
         if interval is None:  # Of a new group, before it has adopted its keys.
             return 0
         return self._count_rows_below(interval.end) - self._count_rows_below(interval.start)
 
+    def measure_size(self, interval):
+        """Return the bytes of `interval`, in units of a row that was not enlarged."""
+        if interval is None:
+            return 0
+        return self._measure_size_below(interval.end) - self._measure_size_below(interval.start)
+
     def sample_row_bytes(self, interval, count):
-        """The model's rows all have one size."""
-        return [1] * count
+        start, end = map(self._count_rows_below, (interval.start, interval.end))
+        rows = np.linspace(start, end, count, endpoint=False)
+        sizes = self._row_sizes[np.searchsorted(self._rows_below, rows, side="right") - 1]
+        return (ROW_BYTES * sizes).tolist()
 
     def get_key_at_rank(self, interval, rank):
         row = self._count_rows_below(interval.start) + rank
@@ -115,9 +149,19 @@ class ModelWorkload:
         offset = int(row - self._rows_below[index])
         return (int.from_bytes(self._keys[index]) + offset).to_bytes(KEY_BYTES)
 
-    def get_written_keys(self):
-        indices = np.flatnonzero(self._is_surge) if self.surge_rate else ()
-        return [self._keys[index] for index in indices]
+    def sample_written_keys(self, interval, duration):
+        """Return a key for each write that `interval` gets in `duration` seconds."""
+        if not (self.write_rate or self.surge_rate or self.update_rate):
+            return []
+        span = self._find_samples(interval)
+        rates = self.surge_rate * self._is_surge[span] / SURGE_SAMPLE_COUNT
+        rates += self.update_rate * self._update_shares[span]
+        row_counts = np.diff(self._rows_below[span.start : span.stop + 1])
+        rates += self.write_rate * row_counts / max(1, self._rows_below[-1])
+        if not (count := self.sample_event_count(duration * rates.sum())):
+            return []
+        indices = np.searchsorted(rates.cumsum(), rates.sum() * self._rng.random(count))
+        return [self._keys[span.start + index] for index in indices.tolist()]
 
     def compute_query_rate(self, interval, range_count):
         if not self.query_rate:
@@ -137,6 +181,16 @@ class ModelWorkload:
 
     def sample_event_count(self, mean):
         return int(self._rng.poisson(mean)) if mean else 0
+
+    @functools.cached_property
+    def _sorted_ranks(self):
+        """The samples of the surge have the highest."""
+        noise = self._rng.random(len(self._keys))
+        return np.lexsort((noise, self._topics, self._is_surge)).argsort()
+
+    def _set_row_counts(self, row_counts):
+        self._rows_below = np.append(0, np.cumsum(row_counts).round().astype(int))
+        self._sizes_below = np.append(0, np.cumsum(np.diff(self._rows_below) * self._row_sizes))
 
     def _schedule_rows(self, indices, now, row_count, rows_per_second):
         end_time = now + row_count / rows_per_second
@@ -160,6 +214,11 @@ class ModelWorkload:
             return 0
         offset = decode_boundary(boundary) - int.from_bytes(self._keys[index - 1])
         return min(int(self._rows_below[index]), int(self._rows_below[index - 1]) + offset)
+
+    def _measure_size_below(self, boundary):
+        index = max(0, bisect_left(self._keys, boundary) - 1)
+        row_count = self._count_rows_below(boundary) - self._rows_below[index]
+        return round(self._sizes_below[index] + row_count * self._row_sizes[index])
 
     def _find_samples(self, interval):
         return slice(bisect_left(self._keys, interval.start), bisect_left(self._keys, interval.end))

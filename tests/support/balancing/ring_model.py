@@ -9,12 +9,19 @@ import asyncio
 import contextlib
 import itertools
 import math
+import statistics
 from collections import Counter, deque
 from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from tests.support.balancing.model_group import COMMIT_DELAY, ROW_BYTES, ModelGroup, get_capacity
+from tests.support.balancing.model_group import (
+    COMMIT_DELAY,
+    ROW_BYTES,
+    ModelGroup,
+    compute_use,
+    get_capacity,
+)
 from tests.support.simulation.loop import ProcessKilledError
 from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.scheduler import Scheduler
@@ -52,14 +59,17 @@ class RingModel:
         manifest=None,
         founder_capacity=None,
         founder_hosts=None,
+        founders=None,
     ):
         self.workload = workload
         self.manifest = manifest or Manifest(exchange_id="model", group_size=group_size)
         self.enabled_actions = (Shift, Merge, Split, Donate)
         self.last_change_time = self.last_handoff_time = 0.0
+        self.leaderless_groups = ()  # What every leader reports, as its `LivenessMonitor` would.
         self.action_counts = Counter()
         self.copied_row_count = 0  # Over all members that receive a row.
         self.first_refusal_row_count = None  # When a range first outgrew 3 of its voters.
+        self.max_join_use = 1.0  # A peer joins no range that would take more of its capacity.
         self.groups = {}
         self.death_times = {}  # By peer name.
         self.scheduler = Scheduler(seed)
@@ -73,7 +83,7 @@ class RingModel:
         self._overflowed_ids = set()  # Of members that their range has outgrown.
         self._row_counts = {}  # By group id: (generation, rows) at the last tick.
         hosts = founder_hosts or ["host"] * founder_count
-        peers = [self._create_peer(host, "region", "", founder_capacity) for host in hosts]
+        peers = founders or [self._create_peer(h, "region", "", founder_capacity) for h in hosts]
         founders = assign_slots([Member(generate_id(self.rng), peer, True) for peer in peers])
         group = self._create_group(generate_id(self.rng), founders)
         group.state.interval, group.state.generation = KEY_SPACE, 1
@@ -109,6 +119,14 @@ class RingModel:
             for group in self.ranges
         ]
 
+    def compute_ring_use(self):
+        """Return the mean use of the ranges' fullest voters, weighted by their capacities."""
+        uses = [
+            max(use for member, use in group.compute_uses().items() if member.is_voter)
+            for group in self.ranges
+        ]
+        return statistics.fmean(uses, self.list_capacities())
+
     def count_stored_rows(self):
         count_rows = self.workload.count_rows
         return sum(count_rows(group.interval) * len(group.members) for group in self.ranges)
@@ -116,14 +134,15 @@ class RingModel:
     def add_peers(self, count, host="host", region="region", institution="", capacity=None):
         """`capacity` is in rows."""
         for _ in range(count):
-            peer = self._create_peer(host, region, institution, capacity)
-            self._start_join(peer, self.rng.random(), is_new=True)
+            self.start_peer(self._create_peer(host, region, institution, capacity))
+
+    def start_peer(self, peer):
+        self._start_join(peer, self.rng.random(), is_new=True)
 
     def add_workers(self, first, count):
         """Start `count` further workers of the peer `first`."""
         for number in range(2, count + 2):
-            peer = replace(first, name=build_worker_name(first.name, number))
-            self._start_join(peer, self.rng.random(), is_new=True)
+            self.start_peer(replace(first, name=build_worker_name(first.name, number)))
 
     def kill_peer(self, name):
         self.death_times[name] = self.now
@@ -211,11 +230,10 @@ class RingModel:
 
     def _check_capacities(self, group):
         """A range refuses rows once 3 voters are full. A member leaves beyond its reserve."""
-        row_count = group.state.table.row_count
-        uses = {member: row_count / get_capacity(member.peer) for member in group.members}
+        uses = group.compute_uses()
         self._overflowed_ids.difference_update(member.id for member in uses)
         self._overflowed_ids.update(member.id for member in uses if uses[member] > OVERFLOW_USE)
-        group.is_full = sum(member.is_voter and use > 1 for member, use in uses.items()) > 2
+        group.is_full = group.compute_refusal_use() > 1
         if group.is_full and self.first_refusal_row_count is None:
             self.first_refusal_row_count = self.workload.count_rows(KEY_SPACE)
 
@@ -233,10 +251,9 @@ class RingModel:
         query_rate = workload.compute_query_rate(interval, range_count)
         group.search_meter.event_count += workload.sample_event_count(TICK * query_rate)
         group.search_meter.update_rate(self.now)
-        write_rate = workload.compute_write_rate(interval)
-        group.write_meter.event_count += workload.sample_event_count(TICK * write_rate)
+        group.count_writes(workload.sample_written_keys(interval, TICK), TICK)
         if self.now >= group.next_maintenance_time:
-            group.write_meter.update_rate(self.now)
+            group.write_meter.update_rates()
             group.next_maintenance_time = self.now + MAINTENANCE_PERIOD * self.rng.uniform(0.5, 1.5)
 
     def _repeat_leave_requests(self, group):
@@ -297,7 +314,8 @@ class RingModel:
             large_ids = {
                 record.group_id
                 for record in range_map.get_records()
-                if record.load.descriptor_count > get_capacity(peer)
+                if compute_use(peer, record.load.memory_bytes, record.load.byte_count)
+                > self.max_join_use
             }
             if group_id is None or group_id in large_ids:
                 excluded_ids = {*avoided_ids, *large_ids}

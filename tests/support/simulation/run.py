@@ -102,6 +102,8 @@ async def run_random_faults(exchange):
             stack.enter_context(patch_balancer(exchange.scheduler.create_rng("balancer")))
         await _measure_traffic(exchange, "loaded", exchange.scenario.duration)
     await _measure_traffic(exchange, "idle", _IDLE_DURATION)
+    if "excess_damage" not in exchange.scenario.faults:
+        await exchange.wait_until_stable()
 
 
 @contextlib.asynccontextmanager

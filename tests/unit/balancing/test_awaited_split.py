@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from tests.support.builders import build_interval, build_record
-from tests.support.open_bugs import mark_open_bug
 from topicring.balancing.ranges import TRIGGER_RATIO, RangeLimits, plan_ranges
 from topicring.balancing.view import RingView
 from topicring.model.capacity import encode_capacity
@@ -34,7 +33,6 @@ def plan_shift_targets(row_counts):
     return {source: target for source, (target, _) in plan.shifts.items()}
 
 
-@mark_open_bug("9.54: a range counts on its split, and loses it by taking the rows")
 def test_shift_into_a_range_that_awaits_a_split_is_not_reversed():
     before, after = (plan_shift_targets((2900, 1770 - count, 1575 + count)) for count in (0, 177))
-    assert (before.get(1), after.get(2)) != (2, 1), "open bug"
+    assert (before.get(1), after.get(2)) != (2, 1)

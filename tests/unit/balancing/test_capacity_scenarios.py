@@ -7,7 +7,6 @@ import pytest
 from tests.support.balancing.model_group import get_capacity
 from tests.support.balancing.model_workload import ModelWorkload
 from tests.support.balancing.ring_model import RingModel
-from tests.support.open_bugs import mark_open_bug
 
 SMALL, LARGE = 20_000, 2_000_000
 QUIET_PERIOD = 70  # Longer than the balancer remembers a peer.
@@ -64,11 +63,10 @@ def test_fast_load_waits_for_the_many_small_ranges(large_count, seed):
     assert len(model.ranges) == 4 + large_count / 5
 
 
-@mark_open_bug("10.235: a small range fills before its rows have moved")
 def test_load_that_doubles_every_20_s_is_not_refused_while_the_ring_has_room():
     model = build_model([SMALL] * 20 + [LARGE] * 10, seed=2)
     load_rows(model, 0.7 * 2 * LARGE, duration=200)
-    assert model.first_refusal_row_count is None, "open bug"
+    assert model.first_refusal_row_count is None
 
 
 def test_churn_moves_only_replacements_in_a_ring_of_many_sizes():

@@ -5,7 +5,6 @@ from msgspec.structs import replace
 from tests.support.balancing.model_group import ROW_BYTES
 from tests.support.balancing.model_workload import ModelWorkload
 from tests.support.balancing.ring_model import RingModel
-from tests.support.open_bugs import mark_open_bug
 from topicring.model.capacity import encode_capacity
 from topicring.model.worker_names import build_worker_name
 
@@ -42,7 +41,6 @@ WORKER_CAPACITIES = [  # Of the further workers of the 5 founders, and then of J
 ]
 
 
-@mark_open_bug("9.51: the balancer sends a learner to a range that the joiner finds too large")
 def test_learner_is_not_sent_repeatedly_to_a_range_that_it_cannot_hold():
     founders = {"founder_capacity": 105_000, "founder_hosts": FOUNDER_HOSTS}
     model = RingModel(ModelWorkload(), seed=173, slowdown=0.3, **founders)
@@ -54,10 +52,9 @@ def test_learner_is_not_sent_repeatedly_to_a_range_that_it_cannot_hold():
     assert not model.workload.is_loading(model.now)
     model.action_counts.clear()
     model.run_for(200)
-    assert not model.action_counts["Donate"], "open bug"
+    assert not model.action_counts["Donate"]
 
 
-@mark_open_bug("9.55: nothing remembers that a regrouping merge allowed no better split")
 def test_regrouping_merge_is_not_repeated():
     hosts = [f"host{index}" for index in range(5)]
     model = RingModel(ModelWorkload(), slowdown=0.3, founder_capacity=2e6, founder_hosts=hosts)
@@ -79,4 +76,4 @@ def test_regrouping_merge_is_not_repeated():
     model.run_for(350)
     model.action_counts.clear()
     model.run_for(200)
-    assert not model.action_counts["ReleaseMembers"], "open bug"
+    assert not model.action_counts["ReleaseMembers"]

@@ -2,22 +2,25 @@
 
 import random
 
+import pytest
 from msgspec.structs import replace
 
 from tests.support.balancing.model_workload import ModelWorkload
 from tests.support.balancing.ring_model import RingModel
 from tests.support.builders import build_interval, build_map, build_record
-from tests.support.open_bugs import mark_open_bug
-from topicring.balancing.actions import Shift
-from topicring.balancing.balancer import Balancer
+from topicring.balancing.actions import Cut, Shift
+from topicring.balancing.balancer import SHEDDING_TIMEOUT, Balancer
+from topicring.balancing.capacity import RangeSize, estimate_row_capacities
+from topicring.balancing.cuts import find_edge
+from topicring.curve.interval import KEY_SPACE
 from topicring.model.capacity import decode_capacity, encode_capacity
 from topicring.model.manifest import Manifest
+from topicring.replica.writes.pacing import RowLoad
 
 ROW_MEMORY_BYTES = 200  # Long metadata is on the disk.
 MEMORY_LEVEL, DISK_LEVEL = encode_capacity(128 << 20), encode_capacity(100 << 30)
 
 
-@mark_open_bug("10.228: the balancer splits for writes that all go to one key")
 def test_ring_stops_moving_rows_under_updates_of_one_key():
     model = RingModel(workload := ModelWorkload())
     model.add_peers(25)
@@ -26,12 +29,13 @@ def test_ring_stops_moving_rows_under_updates_of_one_key():
     assert model.run_until_stable() < 200
     interval = sorted(group.interval for group in model.ranges)[2]
     key = workload.get_key_at_rank(interval, workload.count_rows(interval) // 3)
-    workload.get_written_keys = lambda: [key]
-    workload.compute_write_rate = lambda interval: 300.0 * bool(interval and key in interval)
+    workload.sample_written_keys = lambda interval, duration: (
+        [key] * workload.sample_event_count(300 * duration * (key in interval))
+    )
     model.run_for(400)
     model.action_counts.clear()
     model.run_for(200)
-    assert not model.action_counts, "open bug"
+    assert not model.action_counts
 
 
 def build_range(index, row_count, row_bytes):
@@ -44,11 +48,37 @@ def build_range(index, row_count, row_bytes):
     return replace(record, members=tuple(members))
 
 
-@mark_open_bug("10.229: the balancer compares bytes, whatever memory they take")
 def test_range_that_fills_its_memory_shifts_rows_to_a_neighbour_with_equal_bytes():
     full_row_count = int(decode_capacity(MEMORY_LEVEL)) // (2 * ROW_MEMORY_BYTES)  # With a reserve.
     records = [build_range(0, full_row_count, 200), build_range(1, full_row_count // 40, 8000)]
     balancer = Balancer(Manifest(exchange_id="test"), random.Random(1))
     range_map = build_map(records)
     actions = [balancer.plan_action(records[0], range_map, now, 0) for now in range(60)]
-    assert any(isinstance(action, Shift) for action in actions), "open bug"
+    assert any(isinstance(action, Shift) for action in actions)
+
+
+def test_nearly_full_range_slows_toward_its_capacity_until_it_is_overdue():
+    full_row_count = int(decode_capacity(MEMORY_LEVEL)) // (2 * ROW_MEMORY_BYTES)
+    records = [build_range(0, int(0.9 * full_row_count), 200), build_range(1, 1000, 200)]
+    balancer = Balancer(Manifest(exchange_id="test"), random.Random(1))
+    range_map, limits = build_map(records), []
+    for now in range(int(SHEDDING_TIMEOUT) + 10):
+        balancer.plan_action(records[0], range_map, now, 0)
+        limits.append(balancer.get_growth_limit(records[0], range_map))
+    [capacity, _] = estimate_row_capacities(16, records)
+    batch, half_full, full = (RowLoad(share * capacity, 0) for share in (0.001, 0.5, 0.999))
+    assert limits[0].compute_delay(half_full, batch) == 0
+    assert limits[0].compute_delay(full, batch) >= 10 and limits[0].expects_free_space(full)
+    assert limits[-1].compute_delay(full, batch) < 1 and not limits[-1].expects_free_space(full)
+
+
+def test_edge_holds_at_most_its_share_by_rows_and_by_bytes():
+    """The lower half of the rows has nearly all of the bytes, and both fill the range equally."""
+    workload = ModelWorkload()
+    workload.enlarge_rows(0, 0.5, 1000)
+    workload.set_loaded_share(1, 100_000, is_sorted=False)
+    edges = (
+        find_edge(Cut(side, 0.19, 0.21, "rows", size=RangeSize(1, 1)), KEY_SPACE, workload, ())
+        for side in ("low", "high")
+    )
+    assert list(map(workload.count_rows, edges)) == pytest.approx([10_000, 20_000], rel=0.1)

@@ -58,7 +58,9 @@ class RecordPublisher:
                 unreachable_ids.append(state.member.id)
             if state.is_reachable and state.impairment is not None:
                 impairments.append((state.member.id, state.impairment))
-        rows = replica.state.rows
+        rows, write_meter = replica.state.rows, replica.write_meter
+        if self.record is None or self.record.interval != record.interval:
+            write_meter.restart_averages(record.interval)
         share = record.load.descriptor_count / max(1, rows.row_count)
         size = replica.machine.estimate_table_size().scale(share)
         load = msgspec.structs.replace(
@@ -66,7 +68,8 @@ class RecordPublisher:
             **msgspec.structs.asdict(size),
             outside_bounds_count=rows.count_outside_bounds(record.interval),
             query_rate=sum(replica.log.get_member_health(m.id).read_rate for m in record.members),
-            write_rate=replica.write_meter.rate,
+            write_rate=write_meter.requests.rate,
+            distinct_write_rate=write_meter.distinct_writes.rate,
             unreachable_ids=tuple(unreachable_ids),
             impairments=tuple(impairments),
             low_space_ids=tuple(voter.id for voter in replica.space.list_low_space_voters()),

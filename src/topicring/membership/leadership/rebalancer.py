@@ -2,8 +2,11 @@
 
 import contextlib
 import logging
+import statistics
 from collections.abc import Iterator
 from functools import partial
+
+from msgspec.structs import replace
 
 from topicring.balancing.actions import Action, Cut, Donate, Merge, Relocate, Shift, Split
 from topicring.balancing.balancer import Balancer
@@ -57,6 +60,7 @@ ASSIGNED_PLANNING_PERIOD = 0.25
 IDLE_PLANNING_PERIOD = 1.0
 # After a voter's orderly stop, its group waits this long for its return before it merges.
 RESTART_TIMEOUT = 90.0
+EDGE_SAMPLE_COUNT = 256
 CLAIM_TIMEOUT = 2.0
 CLAIM_RETRY_DELAY = 0.15
 RESERVATION_TIMEOUT = 4.0  # From an accepted claim until its Reserve: two commits and a handshake.
@@ -181,11 +185,12 @@ class Rebalancer:
             raise
 
     def _is_awaiting_restart(self, own: RangeRecord) -> bool:
-        """Return whether the group lacks only one voter, which is probably restarting."""
+        """Return whether the group lacks only voters that are probably restarting."""
         healths = (self._replica.log.get_member_health(m.id) for m in own.members if m.is_voter)
-        return len(get_live_members(own)) == VOTER_COUNT - 1 and any(
+        stopped_count = sum(
             health.has_closed and health.silence < RESTART_TIMEOUT for health in healths
         )
+        return 0 < VOTER_COUNT - len(get_live_members(own)) <= stopped_count
 
     async def _check_merge_capacity(self, own: RangeRecord, target: RangeRecord) -> None:
         """Only peers that can copy the merged range can split it again.
@@ -204,8 +209,18 @@ class Rebalancer:
         self, own: RangeRecord, target: RangeRecord, edge: Interval, needs_all: bool = False
     ) -> None:
         state = self._replica.state
-        share = state.rows.count_rows(edge) / max(1, own.load.descriptor_count)
+        row_count = state.rows.count_rows(edge)
+        share = row_count / max(1, own.load.descriptor_count)
         rows = StateSize.from_load(own.load).scale(share)
+        if edge != own.interval and rows.byte_count:
+            # The rows at an edge may be larger or smaller than the rest, which memory ignores.
+            row_bytes = state.rows.sample_row_bytes(edge, EDGE_SAMPLE_COUNT)
+            byte_share = row_count * statistics.fmean(row_bytes) / own.load.byte_count
+            rows = replace(
+                StateSize.from_load(own.load).scale(byte_share),
+                memory_bytes=rows.memory_bytes,
+                merge_memory_bytes=rows.merge_memory_bytes,
+            )
         # The deduplication records move too, even if the range has no rows.
         record_share = 1.0 if edge == own.interval else min(share, 1.0)
         encoded, in_memory = (
@@ -258,8 +273,8 @@ class Rebalancer:
             except TopicringError:
                 avoided_ids.add(source.group_id)
                 continue
-            # The meter takes 10 s to adapt. Meanwhile, a shift could undo a write split.
-            replica.write_meter.rate = source.load.write_rate / 2
+            # Until the first measurement in the new range, a shift could undo a write split.
+            replica.write_meter.claimed_rate = source.load.divisible_write_rate / 2
             # No leader announces to a group without keys.
             self._context.directory.merge_records(reply.records)
             delay = CLAIM_RETRY_DELAY * self._runtime.rng.uniform(0.5, 1.5)
@@ -275,7 +290,6 @@ class Rebalancer:
             cut = self._balancer.build_claim_cut(own, self._range_map, claim)
             if edge := self._find_edge(own, cut):
                 handoff = await self._transfer_edge(own, claim.claimant, edge)
-                self._replica.write_meter.rate /= 2
                 await self._driver.finish_handoff(handoff)
         finally:
             self._claim = None
@@ -290,7 +304,7 @@ class Rebalancer:
 
     def _find_edge(self, own: RangeRecord, cut: Cut) -> Interval | None:
         replica = self._replica
-        return find_edge(cut, own.interval, replica.state.rows, replica.written_key_sample)
+        return find_edge(cut, own.interval, replica.state.rows, replica.write_meter.key_sample)
 
     async def _hand_off_edge(self, own: RangeRecord, target: RangeRecord, edge: Interval) -> None:
         handoff = await self._transfer_edge(own, _build_participant(target), edge)

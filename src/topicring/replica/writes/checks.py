@@ -36,6 +36,7 @@ from topicring.replica.writes.late_writes import (
     find_superseded_rows,
     may_precede_recovery,
 )
+from topicring.replica.writes.pacing import RowLoad
 from topicring.replica.writes.record_limits import (
     compute_early_margin,
     count_matched_keys,
@@ -140,6 +141,13 @@ def _check_record_share(replica: Replica, write: Write) -> None:
         )
 
 
+def measure_stored_rows(replica: Replica) -> RowLoad:
+    """The bytes take a pass over the segments, so they are 0 unless the growth limit needs them."""
+    table = replica.state.table
+    byte_count = table.estimate_sizes().encoded_bytes if replica.growth_limit.byte_use else 0
+    return RowLoad(table.row_count, byte_count)
+
+
 def _check_capacity(replica: Replica, write: Write) -> None:
     """A full range accepts deletions that free space, and an allowance of other deleted keys.
 
@@ -148,8 +156,10 @@ def _check_capacity(replica: Replica, write: Write) -> None:
     spare_bytes = None
     try:
         replica.space.check_capacity()
-    except InsufficientStorageError:
+    except InsufficientStorageError as error:
         if write.rows is not None:
+            if replica.growth_limit.expects_free_space(measure_stored_rows(replica)):
+                raise OverloadedError("the range is full until rows have moved; retry") from error
             raise
     else:
         if write.rows is not None:

@@ -33,8 +33,9 @@ from topicring.replica.writes.checks import (
     can_merge_write,
     check_issue_time,
     check_write,
+    measure_stored_rows,
 )
-from topicring.replica.writes.pacing import compute_shortage, compute_write_cost
+from topicring.replica.writes.pacing import RowLoad, compute_shortage, compute_write_cost
 from topicring.replica.writes.queue import Ticket
 from topicring.replica.writes.relay import RELAYED_TIMEOUT_FRACTION
 
@@ -84,16 +85,16 @@ async def commit_write(
                 continue
             start_deadline = min(deadline, request.start_deadline - clock_offset)
             ticket = Ticket(write.scope, is_bulk, cost, start_deadline, deadline)
-            if is_bulk:
-                row_rate = replica.growth_limit.compute_row_rate(replica.state.table.row_count)
-                ticket.pacing_duration = write.row_count / row_rate
+            if is_bulk and write.rows is not None:
+                added = RowLoad(write.row_count, write.rows.byte_count)
+                stored = measure_stored_rows(replica)
+                ticket.pacing_duration = replica.growth_limit.compute_delay(stored, added)
             result = await _append_in_turn(context, replica, request, write, ticket, bool(hold))
             if isinstance(result, bytes):
                 # A publisher's markers are read from one range, so no split may spread their load.
                 if write.kind is not WriteKind.MARKER:
-                    replica.write_meter.event_count += 1
                     offset = runtime.rng.randrange(write.row_count) * KEY_BYTES
-                    replica.written_key_sample.append(write.keys[offset : offset + KEY_BYTES])
+                    replica.write_meter.count_write(write.keys[offset : offset + KEY_BYTES])
                 return WriteReply(result, runtime.get_time() + clock_offset)
             if isinstance(result, DeadlinePassed):
                 return result

@@ -9,9 +9,11 @@ from topicring.protocol.commands import Write
 # takes 10 s or more, and halves it. See journal/bulk-load.md.
 LIMITED_GROWTH_RATE = 0.02
 MIN_LIMITED_ROW_RATE = 4_000
-# The same for a range that is nearly full while others have room. This leaves it 30 s to shed rows.
-NEARLY_FULL_GROWTH_RATE = 0.005
-MIN_NEARLY_FULL_ROW_RATE = 100
+# A range that is nearly full while others have room always keeps this many seconds to shed rows.
+MIN_FILL_DURATION = 30.0
+# Shares of its capacity a second. One that cannot shed rows must soon get a definite refusal.
+MIN_GROWTH_RATE = 0.0001
+OVERDUE_GROWTH_RATE = 0.005
 
 # While a group answers queries, bulk entries get about a tenth of each member's event loop, and
 # arrive one at a time. See journal/event-loop-stalls.md.
@@ -48,16 +50,37 @@ def compute_pacing_duration(cost: int, lag: float) -> float:
     return min(cost / (rate_share * PACED_BYTES_PER_SECOND), MAX_PACING_DURATION)
 
 
+class RowLoad(NamedTuple):
+    row_count: float
+    byte_count: float  # Encoded.
+
+
 class GrowthLimit(NamedTuple):
-    """Slows the bulk writes of a range that awaits its balancing."""
+    """Slows the bulk writes of a range that awaits its balancing.
+
+    A *use* is a share of the range's capacity. Memory follows the rows, and the disk their bytes.
+    """
 
     is_limited: bool = False  # Splits or exchanges of voters will copy the rows again.
-    nearly_full_row_count: float = math.inf
+    max_use: float = math.inf  # Beyond this, the range is nearly full while others have room.
+    row_use: float = 0.0
+    byte_use: float = 0.0
+    is_overdue: bool = False  # It has long been beyond `max_use`, and has shed no rows.
 
-    def compute_row_rate(self, row_count: int) -> float:
-        """Return the rows a second that a range of `row_count` rows accepts."""
-        if row_count > self.nearly_full_row_count:
-            return max(MIN_NEARLY_FULL_ROW_RATE, NEARLY_FULL_GROWTH_RATE * row_count)
+    def compute_use(self, load: RowLoad) -> float:
+        return max(self.row_use * load.row_count, self.byte_use * load.byte_count)
+
+    def expects_free_space(self, stored: RowLoad) -> bool:
+        """Return whether a range with the `stored` rows is about to hand some of them over."""
+        return self.compute_use(stored) > self.max_use and not self.is_overdue
+
+    def compute_delay(self, stored: RowLoad, added: RowLoad) -> float:
+        """Return the seconds by which the `added` rows delay the next bulk write."""
+        if (use := self.compute_use(stored)) > self.max_use:
+            rate = OVERDUE_GROWTH_RATE if self.is_overdue else (1 - use) / MIN_FILL_DURATION
+            return min(MIN_FILL_DURATION, self.compute_use(added) / max(MIN_GROWTH_RATE, rate))
         if self.is_limited:
-            return max(MIN_LIMITED_ROW_RATE, LIMITED_GROWTH_RATE * row_count)
-        return math.inf
+            return added.row_count / max(
+                MIN_LIMITED_ROW_RATE, LIMITED_GROWTH_RATE * stored.row_count
+            )
+        return 0.0
