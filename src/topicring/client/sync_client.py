@@ -256,7 +256,9 @@ class Client(BaseClient):
 
         Return the deleted ids, or raise PartialDeletionError. `publisher` defaults to the token's.
         """
-        return source_deletion.delete_source(self._session, source, keep, publisher, timeout)
+        return source_deletion.delete_source(
+            self._session, source, keep, publisher, timeout, needs_ids=True
+        )
 
     @_wrap_procedure
     def settle_writes(self, *, timeout: float | None = None) -> Procedure[None]:

@@ -9,6 +9,8 @@ from topicring import (
     PartialDeletionError,
     UnavailableError,
 )
+from topicring.client import procedures
+from topicring.curve.interval import KEY_SPACE_END, Interval
 from topicring.model.errors import InvalidRequestError
 
 SOURCE = "https://data.test/a b?c=d&e=+é#f"
@@ -97,3 +99,48 @@ def test_unknown_deletion_is_cancelled_for_the_descriptor_that_a_later_one_keeps
     server.coordinator.error = None
     client.delete_source(SOURCE, keep=kept.upper())
     assert kept in [key for _, key in server.coordinator.cancelled]
+
+
+def repeat_first_deletion(server, between_copies):
+    """Discard the result of the first request's first copy, and then call `between_copies`."""
+    delete_source = server.coordinator.delete_source
+
+    async def delete_twice(*arguments):
+        server.coordinator.delete_source = delete_source
+        await delete_source(*arguments)
+        between_copies()
+        return await delete_source(*arguments)
+
+    server.coordinator.delete_source = delete_twice
+
+
+def lose_response():
+    raise OutcomeUnknownError("lost")
+
+
+@pytest.mark.parametrize("between_copies", [lose_response, lambda: None])
+def test_result_has_the_ids_that_another_copy_deleted(server, client, between_copies):
+    kept, *others = register_vectors(client, 3)
+    repeat_first_deletion(server, between_copies)
+    assert client.delete_source(SOURCE, keep=kept) == others
+
+
+def test_lost_attempt_in_a_missing_range_is_unknown(server, client):
+    ids = register_vectors(client, 3)
+    server.coordinator.missing = [Interval(bytes.fromhex(ids[2]), KEY_SPACE_END)]
+    repeat_first_deletion(server, lose_response)
+    with pytest.raises(PartialDeletionError) as caught:
+        client.delete_source(SOURCE)
+    assert (caught.value.deleted, list(caught.value.unknown)) == (ids[:2], ids[2:])
+
+
+def test_lost_attempt_without_a_listing_is_an_error(server, client, monkeypatch):
+    def refuse_listing(*_):
+        raise UnavailableError("down")
+
+    monkeypatch.setattr(procedures, "get_page", refuse_listing)
+    assert register_vectors(client, 2) == client.delete_source(SOURCE)
+    register_vectors(client, 2)
+    repeat_first_deletion(server, lose_response)
+    with pytest.raises(OutcomeUnknownError, match="complete, but its ids are unknown"):
+        client.delete_source(SOURCE)
