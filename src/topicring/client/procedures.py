@@ -18,7 +18,7 @@ from topicring.client.retry import RequestAttempts, RunningWrite, Session
 from topicring.client.settlement import Item, cancel_unknown_writes, send_attempts, track_write
 from topicring.model import api
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
-from topicring.model.errors import TopicringError
+from topicring.model.errors import TooLargeError, TopicringError
 
 T = TypeVar("T")
 
@@ -118,11 +118,18 @@ def get_lookup_page(
 ) -> Procedure[EncodedPage]:
     """Get a page of the ascending `ids`, from `first_id` on. Its cursor is the next `first_id`."""
     start = bisect.bisect_left(ids, first_id)
-    stop = start + api.MAX_LOOKUP_SIZE
-    body = encode_body(api.LookupRequest(ids[start:stop], is_durable))
+    stop = min(start + api.MAX_LOOKUP_SIZE, len(ids))
     call = RequestAttempts(session, timeout, is_bulk=True)
-    page = yield from call.send_request("POST", "/v1/descriptors/get", body, _EncodedLookup)
-    return EncodedPage(page.descriptors, page.next_id or (ids[stop] if stop < len(ids) else None))
+    while True:
+        body = encode_body(api.LookupRequest(ids[start:stop], is_durable))
+        try:
+            page = yield from call.send_request("POST", "/v1/descriptors/get", body, _EncodedLookup)
+        except TooLargeError:  # A proxy has a lower limit.
+            if (stop := (start + stop) // 2) == start:
+                raise
+        else:
+            next_id = page.next_id or (ids[stop] if stop < len(ids) else None)
+            return EncodedPage(page.descriptors, next_id)
 
 
 def get_digest_page(

@@ -188,3 +188,15 @@ def test_default_timeout_includes_the_load_of_a_peers_encoder(reason, timeout, e
     with pytest.raises(errors.UnavailableError):
         shell.read_resource()
     assert expected_duration - 3 < shell.now <= expected_duration
+
+
+def test_lookup_is_split_after_413():
+    too_large, page = (
+        HttpResponse(413, b""),
+        HttpResponse(200, b'{"descriptors":[],"next_id":null}'),
+    )
+    shell, ids = ScriptedShell(too_large, page, too_large), [f"{index:096x}" for index in range(6)]
+    first = shell.run_procedure(procedures.get_lookup_page(shell.session, ids, "", False, None))
+    assert json.loads(shell.requests[1].body)["ids"] == ids[:3] and first.next_cursor == ids[3]
+    with pytest.raises(errors.TooLargeError):
+        shell.run_procedure(procedures.get_lookup_page(shell.session, ids, ids[3], False, None))
