@@ -10,6 +10,8 @@ _DATE_PATTERN = re.compile(r"(\d{4}(?:-\d\d){0,2})(?:Z|[+-]\d\d:\d\d)?", re.ASCI
 _OTHER_DATE_PATTERN = re.compile(r"\d{8}|\d{4}-?W\d\d-?\d", re.ASCII)  # Basic, or by week.
 _ORDINAL_DATE_PATTERN = re.compile(r"(\d{4})-(\d{3})", re.ASCII)
 _TIME_PATTERN = re.compile(r"\d{4}-\d\d-\d\d[T ]\d|\d{8}T\d", re.ASCII)
+# After a time of day, or as `Z` or `+01:00` after a date.
+_OFFSET_PATTERN = re.compile(r"([T:][\d.,]+)([+-]\d\d(?:\d\d)?)\Z|([Zz]|[+-]\d\d:\d\d)\Z", re.ASCII)
 _REPETITION_PATTERN = re.compile(r"R(\d{0,9})/", re.ASCII)
 _DURATION_PATTERN = re.compile(
     r"P(?=T?\d)(?:(\d+)Y)?(?:(\d+)M)?(?:(\d+)W)?(?:(\d+)D)?(?:T(?:(\d+)H)?(?:(\d+)M)?(?:(\d+)S)?)?",
@@ -44,9 +46,12 @@ def split_interval(text: str) -> Period:
         return Period(_add_duration(end, duration, -count) or text, end)
     if count != 1:
         return Period(start, text)
-    # An end may omit the leading components that it shares with the start.
-    if re.match(r"\d\d(\D|\Z)", end) and start[: -len(end)].endswith(("-", "T")):
-        end = start[: -len(end)] + end
+    # An end may omit the offset and the leading components that it shares with the start.
+    (local_start, start_offset), (local_end, end_offset) = map(_split_offset, (start, end))
+    prefix = local_start[: -len(local_end)]
+    if re.match(r"\d\d(\D|\Z)", end) and prefix.endswith(("-", "T")):
+        local_end = prefix + local_end
+    end = local_end + (end_offset or (start_offset if _TIME_PATTERN.match(local_end) else ""))
     return Period(start, end)
 
 
@@ -75,6 +80,12 @@ def enclose_periods(periods: Iterable[Period], omitted_dates: list[str]) -> Peri
     # The year 2020 ends after 2020-06.
     end = max(ends, key=lambda end: f"{end}~", default="") if all(ends) else ""
     return Period(min(starts, default=""), end)
+
+
+def _split_offset(text: str) -> tuple[str, str]:
+    """Return `text` without its offset from UTC, and that offset or ""."""
+    offset = match[2] or match[3] if (match := _OFFSET_PATTERN.search(text)) else ""
+    return text.removesuffix(offset), offset
 
 
 def _normalize_time(text: str) -> str:

@@ -36,6 +36,9 @@ EXPECTED_METADATA = {
 }
 
 
+START_TIME, END_TIME = "2007-12-14T18:30:00Z", "2007-12-14T20:30:00Z"
+
+
 def build_period(start, end):
     return {"temporal_start": start, "temporal_end": end}
 
@@ -115,6 +118,16 @@ def test_language_selects_the_texts():
         ),
         ({"temporal": "R3/2010-01-01/P1W"}, build_period("2010-01-01", "2010-01-22"), None),
         ({"temporal": "2010-01-01/03-31"}, build_period("2010-01-01", "2010-03-31"), None),
+        *(
+            ({"temporal": f"2007-12-14T{text}"}, build_period(START_TIME, END_TIME), None)
+            for text in (
+                "13:30-05:00/15:30",
+                "13:30-05/14T15:30",
+                "19:30+0100/21:30",
+                "18:30Z/15:30-05:00",
+                "13:30-05:00/2007-12-14T15:30",
+            )
+        ),
         ({"temporal": ["2020", "2019/2020-06"]}, build_period("2019", "2020"), None),
         ({"temporal": ["2000/2005", "2010/.."]}, {"temporal_start": "2000"}, None),
         (
