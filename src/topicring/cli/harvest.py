@@ -59,8 +59,8 @@ def run_harvest(
 
     DCAT may be data.json, JSON-LD, RDF/XML or Turtle. For CKAN, pass the URL of the site or of its
     package_search. Titles, descriptions and keywords are embedded with the exchange's encoder.
-    The limits on deletions are those of `sync`. An interrupted harvest resumes. It exits with 3
-    if a record is invalid or only mentioned, or the listing is incomplete.
+    The limits on deletions are those of `sync`. A repeated harvest reuses its work. It exits with
+    3 if a record is invalid or only mentioned, or the listing is incomplete.
 
     \b
     Examples:
@@ -125,7 +125,7 @@ def _list_sources(client: Client, publisher: str) -> set[str]:
 
 def _report_download_error(error_type: object, error: BaseException | None, _: object) -> None:
     if isinstance(error, DownloadError):
-        message = f"{error}; nothing was written. Run it again to resume"
+        message = f"{error}; nothing was written. Run it again"
         raise click.ClickException(escape_text(message))
 
 

@@ -16,13 +16,15 @@ from topicring.harvest.documents import (
     parse_document,
     read_bounded,
 )
-from topicring.harvest.download import Downloader, DownloadError, RefusedDownloadError
+from topicring.harvest.download import Download, Downloader, DownloadError, RefusedDownloadError
 from topicring.harvest.json_catalogs import read_packages
 from topicring.model.errors import InvalidRequestError
 
 CKAN_PAGE_SIZE = 1_000  # CKAN's default limit. A site with a lower one returns fewer.
 
 _MAX_SEARCH_COUNT = 32  # For one page. Each step back doubles.
+_MAX_CONFIRMATION_COUNT = 2  # Further downloads of one page.
+_LENGTH_DEFECT = "the catalog has no Content-Length, and its length changed between downloads"
 _API_PATTERN = re.compile(r"(/api(/3)?(/action(/package_search)?)?)?\Z")
 _DOCUMENT_PATTERN = re.compile(r"\.(json|jsonld|rdf|xml|ttl|n3|nt|gz)\Z", re.IGNORECASE)
 _PROBE_DEFECT = "the URL may be a CKAN site whose API is down; if it is none, append ? to it"
@@ -34,7 +36,7 @@ class Catalog(Protocol):
     def fetch_page(self, url: str) -> Page: ...
 
     def get_version(self) -> object:
-        """Return a value that a change to the catalog is likely to change."""
+        """Return a value that any change to the catalog changes, or None if there is none."""
 
 
 class FileCatalog:
@@ -66,31 +68,23 @@ class _LinkedCatalog:
         self._downloader = downloader
         self._builder = builder
         self._hosts = {urlsplit(url).hostname}
-        page = self._download_page(url)
-        self._version = None
-        if page.next_url:
-            page = page._replace(records=sorted(page.records, key=repr))
-            self._version = page.records, page.total, page.next_url
-        self._unread_pages = {url: page}
+        self._unread_pages = {url: self._download_page(url)}
 
     def fetch_page(self, url: str) -> Page:
         return self._unread_pages.pop(url, None) or self._download_page(url)
 
     def get_version(self) -> object:
-        """CKAN's DCAT extension puts the latest changes on the first page."""
-        return self._version
+        return None
 
     def _download_page(self, url: str) -> Page:
         with _name_invalid_page(url):
-            data, final_url, links, is_delimited = self._downloader.download_document(url)
+            page, (_, final_url, links, _) = self._download_whole_page(url)
             self._hosts.add(urlsplit(final_url).hostname)
-            page = parse_document(data, final_url, self._builder)
             previous_link = "Link" if links.keys() & {"prev", "previous"} else None
             page = page._replace(
                 next_url=page.next_url or links.get("next"),
                 previous_link=page.previous_link or previous_link,
                 defect=page.defect or self._defect,
-                is_delimited=is_delimited,
             )
             if page.next_url is None:
                 return page
@@ -101,6 +95,23 @@ class _LinkedCatalog:
             if parts.scheme not in ("http", "https") or parts.hostname not in self._hosts:
                 raise InvalidFileError(f"its next page is on another host: {page.next_url:.200}")
             return page._replace(next_url=parts.geturl())
+
+    def _download_whole_page(self, url: str) -> tuple[Page, Download]:
+        """Turtle without a length can lose its end unnoticed, so two responses must be as long.
+
+        Their bytes may differ, in timestamps and in the order of the statements.
+        """
+        longest = self._downloader.download_document(url)
+        page = parse_document(longest.data, longest.url, self._builder)
+        if longest.is_delimited or page.is_delimited:
+            return page, longest
+        for _ in range(_MAX_CONFIRMATION_COUNT):
+            download = self._downloader.download_document(url)
+            if len(download.data) == len(longest.data):
+                return page, longest
+            if len(download.data) > len(longest.data):
+                longest, page = download, parse_document(download.data, download.url, self._builder)
+        return page._replace(defect=page.defect or _LENGTH_DEFECT), longest
 
 
 class _CkanCatalog:

@@ -92,7 +92,7 @@ class Page(NamedTuple):
     previous_link: str | None = None  # The name of its link to an earlier page.
     services: Iterable[str] = ()  # They show that a page without datasets is not past the end.
     is_continuous: bool = False  # No record can lie between the previous page and this one.
-    is_delimited: bool = True  # A lost end would have been noticed.
+    is_delimited: bool = True  # Its syntax shows whether its end is lost.
 
 
 @dataclass(frozen=True)

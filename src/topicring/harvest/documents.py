@@ -77,7 +77,8 @@ def parse_document(data: bytes, url: str | None, builder: RecordBuilder) -> Page
         raise InvalidFileError("it is a web page, and not a catalog")
     if _XML_PATTERN.match(head):
         return _parse_rdf(_convert_xml(data), "rdf", url, builder)
-    return _parse_rdf(data.removeprefix(codecs.BOM_UTF8), "ttl", url, builder)
+    page = _parse_rdf(data.removeprefix(codecs.BOM_UTF8), "ttl", url, builder)
+    return page._replace(is_delimited=False)
 
 
 def decode_json(data: bytes) -> Any:

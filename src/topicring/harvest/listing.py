@@ -68,7 +68,6 @@ class _Progress(msgspec.Struct):
     unidentified_count: int = 0  # The records without a source.
     defect: str | None = None  # Of any page.
     is_continuous: bool = True
-    is_delimited: bool = True
 
 
 class _Pass:
@@ -107,7 +106,6 @@ class _Pass:
                 progress.defect = (
                     f"the first page has a link to a previous one ({page.previous_link})"
                 )
-            progress.is_delimited &= page.is_delimited
             progress.next_url = page.next_url
             progress.page_count += 1
             yield page._replace(records=records)
@@ -158,7 +156,7 @@ class Listing:
                 self._database.execute("INSERT INTO pages VALUES (?, ?)", values)
         self._add_mentions(first)
         self.defect = first.find_defect()
-        if not self.defect and (first.progress.page_count > 1 or not first.progress.is_delimited):
+        if not self.defect and first.progress.page_count > 1:
             self._unconfirmed_pass = first
         # Other listings miss no record unnoticed, so only a withdrawal needs their second pass.
         if first.progress.page_count > 1 and not first.progress.is_continuous:
@@ -289,7 +287,9 @@ class Listing:
             progress = msgspec.msgpack.decode(pages[-1][1], type=_Progress)
             age = time.time() - progress.start_time
             is_paged = progress.next_url or progress.page_count > 1
-            if is_paged and progress.version == version and 0 <= age < MAX_RESUME_AGE:
+            # Only CKAN's pages overlap, and only if it obeys `sort`, on which its version relies.
+            is_current = progress.version == version and progress.is_continuous
+            if is_paged and is_current and 0 <= age < MAX_RESUME_AGE:
                 resumed = _Pass(progress)
                 resumed.add_records(
                     map(Record._make, self._database.execute("SELECT * FROM entries"))
