@@ -105,7 +105,7 @@ def test_failed_page_writes_nothing_and_is_resumed(client, server, url, run_harv
     assert list_titles(client) == titles
     server.on_page, server.page_starts = lambda start: None, []
     report = run_harvest(url)
-    expected = (15, [14, 21, 28]) if url == server.url else (16, [16, 24, 8, 16, 24])
+    expected = (15, [14, 21, 28]) if url == server.url else (0, [8, 16, 24] * 2)
     assert (report["resumed_records"], [start for start in server.page_starts if start]) == expected
     assert count_writes(report) == (1, 1, 1)
 

@@ -199,16 +199,50 @@ def test_failed_probe_for_ckan_does_not_hide_a_document(server, mirror, monkeypa
     assert list(mirror.metadata) == ["a"]
 
 
-def test_response_without_a_length_is_confirmed_before_a_withdrawal(server):
-    first, second = (f'<{name}> a <http://schema.org/Dataset>; dct:title "Cod".' for name in "ab")
-    whole, cut = (
-        (200, {"Content-Length": "none"}, (TURTLE_PREFIXES + text).encode())
-        for text in (first + second, first)
-    )
-    server.responses["/0.ttl"], mirror = [whole, cut, whole], Mirror()
-    mirror.harvest_url(f"{server.url}/0.ttl")
-    assert "changed" in mirror.harvest_url(f"{server.url}/0.ttl").defect
-    assert len(mirror.metadata) == 2
+@pytest.mark.parametrize(
+    ("statement_counts", "has_defect"),
+    [
+        ((4, 4), False),
+        ((3, 4, 4), False),
+        ((2, 4, 4), False),
+        ((4, 2, 4), False),
+        ((2, 4, 2), True),
+    ],
+)
+def test_turtle_without_a_length_is_confirmed(server, mirror, statement_counts, has_defect):
+    statements = [
+        f"<{name}> {text}."
+        for name in "ab"
+        for text in ('a dcat:Dataset; dct:title "Cod"', 'dcat:keyword "ice"')
+    ]
+    server.responses["/0.ttl"] = [
+        (200, {"Content-Length": "none"}, (TURTLE_PREFIXES + " ".join(statements[:count])).encode())
+        for count in statement_counts
+    ]
+    assert bool(mirror.harvest_url(f"{server.url}/0.ttl").defect) == has_defect
+    assert bool(mirror.metadata.pop("old", None)) == has_defect
+    assert [fields.get("keywords") for fields in mirror.metadata.values()] == [["ice"]] * 2
+    assert len(server.paths) == len(statement_counts)
+
+
+def test_json_without_a_length_is_downloaded_once(server, mirror):
+    body = encode_document({"dataset": [ENTRY]})
+    server.responses["/data.json"] = [(200, {"Content-Length": "none"}, body)]
+    mirror.harvest_url(f"{server.url}/data.json")
+    assert (list(mirror.metadata), len(server.paths)) == (["a"], 1)
+
+
+@pytest.mark.parametrize(("path", "order"), [("/catalog.ttl", 1), ("", -1)])
+def test_catalog_that_cannot_show_an_edit_is_not_resumed(server, path, order):
+    """The CKAN site ignores `sort`."""
+    server.packages, mirror = server.packages[::order], Mirror()
+    server.on_page = lambda start: (403, {}, b"") if start >= 8 else None
+    with contextlib.closing(sqlite3.connect(":memory:")) as database:
+        with pytest.raises(download.DownloadError):
+            mirror.harvest_url(server.url + path, database)
+        server.on_page, server.packages[5]["title"] = lambda start: None, "Corrected"
+        mirror.harvest_url(server.url + path, database)
+    assert "Corrected" in [fields["title"] for fields in mirror.metadata.values()]
 
 
 def test_refused_page_does_not_affect_the_next_file(mirror):
