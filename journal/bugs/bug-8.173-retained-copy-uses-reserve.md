@@ -6,5 +6,5 @@
 - **Cause.** `save_capture` needs room for the copy and the margin, but not for the live range's next snapshot.
 - **Failed attempt.** With that room required too, the test ended in the same state: a quarantined copy, and a member within its reserve.
 - **Why it is open.** The disk cannot hold both. The copy may be the last one of its keys, and a member that leaves instead takes a voter from the range.
-- **Test.** `tests/simulation/test_retention_reserve.py`, expected to fail.
+- **Test.** `tests/simulation/test_retention_reserve.py` has passed since a946ed87, at 2.6 times the range. No test shows a smaller disk.
 - **Read again** for a smaller fix. Saving only the dropped keys would halve the copy here, but not after a larger handoff, and recovery takes each copy for a whole log. It was not tried.

@@ -28,6 +28,10 @@ def diagnose_peer(data_directory: Path, is_json: bool) -> None:
     Up to 3 other peers test its inbound port, large frames, throughput and clock, and it tests its
     own CPU, disk and memory. Run it on the peer's host, as the peer's user. The exit code is 1 if
     a check fails.
+
+    \b
+    Example:
+      topicring doctor --data-dir /var/lib/topicring
     """
     findings = msgspec.convert(send_command(data_directory, "doctor", _TIMEOUT), list[Finding])
     if is_json:

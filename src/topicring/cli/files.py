@@ -254,7 +254,8 @@ def add_plan_options(run_plan: Callable[..., None]) -> Callable[..., None]:
         "--max-delete",
         type=click.IntRange(0),
         metavar="N",
-        help="Withdraw at most N sources. Default: 10% of them, or 1% if they are over 100.",
+        help="Withdraw at most N sources. Default: 10% of them, but no more than the greater of "
+        "1% and 100.",
     )(command)
     return click.option("--dry-run", is_flag=True, help="Print the changes, and write nothing.")(
         command

@@ -25,7 +25,7 @@ def leave_exchange(data_directory: Path, timeout: float) -> None:
     """Remove a running peer permanently.
 
     Other peers replace it in its group, and the command returns once it has exited. Run it on
-    the peer's host, as the peer's user. To stop a peer that will return, send SIGTERM instead.
+    the peer's host, as the peer's user. To stop a peer that will return, run `topicring stop`.
     Ctrl-C and --timeout cancel it.
 
     \b
