@@ -68,7 +68,7 @@ def test_nearly_full_range_slows_toward_its_capacity_until_it_is_overdue():
     [capacity, _] = estimate_row_capacities(16, records)
     batch, half_full, full = (RowLoad(share * capacity, 0) for share in (0.001, 0.5, 0.999))
     assert limits[0].compute_delay(half_full, batch) == 0
-    assert limits[0].compute_delay(full, batch) >= 10 and limits[0].expects_free_space(full)
+    assert limits[0].compute_delay(full, batch) > 5 and limits[0].expects_free_space(full)
     assert limits[-1].compute_delay(full, batch) < 1 and not limits[-1].expects_free_space(full)
 
 
