@@ -50,6 +50,7 @@ OVERLOAD_FACTOR = 3
 CAPACITY_DURATION = 10
 WARMUP_DURATION = 4
 BASELINE_DURATION = 10
+MIN_BASELINE_CALLS = 2
 RECOVERY_TIMEOUT = 10
 OBSERVED_DURATION = 18  # After the overload.
 WINDOW_DURATION = 2
@@ -241,7 +242,7 @@ def measure_case(exchange, pool, kind_name, options):
     end_times["steady"].value = end_times["probe"].value = math.inf
     futures = {"steady": start_load("steady", kind_name, options.steady_share * capacity, 0)}
     futures |= {f"probe {name}": start_load("probe", name, PROBE_RATE, 0) for name in PROBE_KINDS}
-    time.sleep(BASELINE_DURATION)
+    time.sleep(max(BASELINE_DURATION, MIN_BASELINE_CALLS / (options.steady_share * capacity)))
     burst_start = time.monotonic()
     burst = run_burst(options.duration, (OVERLOAD_FACTOR - options.steady_share) * capacity)
     fall_time, drain_time = burst_start + options.duration, time.monotonic()

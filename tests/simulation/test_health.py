@@ -24,6 +24,7 @@ from topicring.membership.leadership.transfer import LeadershipTransfer
 from topicring.model.impairment import Impairment
 from topicring.protocol.steps import Commit
 from topicring.runtime.lag import LAG_MEASUREMENT_DURATION
+from topicring.transport.link import Link
 
 
 async def change_leader(controller):
@@ -163,11 +164,22 @@ def test_leader_stays_if_responses_to_clients_delay_its_uplink(response_rate):
         with mock.patch.object(leader.replica.log, "get_own_delay") as get_own_delay:
             for step in range(60):  # The delay shows after 4 heartbeats.
                 get_own_delay.return_value = 0.2 if step >= 8 else 0.0
-                leader.peer.endpoint.overload.response_bytes += response_rate // 4
+                leader.peer.endpoint.overload.client_bytes += response_rate // 4
                 await asyncio.sleep(0.25)
         assert leader.is_leader == bool(response_rate)
 
     run_script(run_steps, (5,))
+
+
+@define_script_test(5)
+async def test_leader_stays_if_received_bytes_delay_its_replies(controller):
+    leader, scheduler = get_voters(controller)[0], controller.exchange.scheduler
+    with (
+        mock.patch.object(leader.replica.log, "get_own_delay", lambda: 0.2),
+        mock.patch.object(Link, "get_received_bytes", lambda _: int(300_000 * scheduler.now)),
+    ):
+        await asyncio.sleep(15)
+    assert leader.is_leader
 
 
 @define_script_test(5, 5)

@@ -66,7 +66,7 @@ class OverloadMonitor:
         self.reported_level = 0  # For the reads that other peers send to it.
         self.lag_level = 0  # As of the last sample.
         self.has_remote_peers = False  # Whether any link has led to another host.
-        self.response_bytes = 0  # Sent to HTTP clients on other hosts, since the start.
+        self.client_bytes = 0  # To and from HTTP clients on other hosts, since the start.
         self.host_load = HostLoadMeter(runtime, HOST_LOAD_PERIOD)
         # The nonzero levels of other peers by name, each with its time of receipt.
         self.reports: dict[str, tuple[int, float]] = {}

@@ -170,8 +170,15 @@ class Endpoint:
 
     def count_delivered_bytes(self) -> int:
         """Return the acknowledged bytes of all open links to other hosts. Each costs an ioctl."""
-        links = (link for link in self._pool.get_links() if link.peer.host != self.local.host)
-        return sum(link.count_delivered_bytes() for link in links)
+        return sum(link.count_delivered_bytes() for link in self._list_remote_links())
+
+    def count_transferred_bytes(self) -> int:
+        """Like `count_delivered_bytes`, with the received bytes."""
+        received_bytes = sum(link.get_received_bytes() for link in self._list_remote_links())
+        return received_bytes + self.count_delivered_bytes()
+
+    def _list_remote_links(self) -> list[Link]:
+        return [link for link in self._pool.get_links() if link.peer.host != self.local.host]
 
     def close_bulk_links(self) -> None:
         """Discard the bulk messages that have not been sent yet."""

@@ -201,6 +201,9 @@ class Link:
         """Return the bytes that the remote host has acknowledged."""
         return self._connection.get_stream_offsets()[0]
 
+    def get_received_bytes(self) -> int:
+        return self._connection.get_received_bytes()
+
     def send_request(self, method: Method[Any, Any], body: bytes, call: PendingCall | None) -> None:
         """Start `call`, or send a one-way message if it is None."""
         connection, get_time = self._connection, self._get_time

@@ -43,6 +43,8 @@ class Connection(Protocol):
     def get_stream_offsets(self) -> tuple[int, int]:
         """Return the bytes that the other host has acknowledged so far, and those sent."""
 
+    def get_received_bytes(self) -> int: ...
+
     def probe_congestion(self) -> bool | None:
         """Return whether the path loses or queues packets; None if that is unknown."""
 

@@ -80,6 +80,9 @@ class _LoopbackConnection:
     def get_stream_offsets(self) -> tuple[int, int]:
         return 0, 0
 
+    def get_received_bytes(self) -> int:
+        return 0
+
     def probe_congestion(self) -> bool | None:
         return None
 

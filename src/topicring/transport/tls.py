@@ -239,6 +239,7 @@ class _TlsConnection(TlsStream):
         "_outcome",
         "_pacer",
         "_reader",
+        "_received_bytes",
         "_receiver",
         "_sent_bytes",
         "_traffic",
@@ -278,7 +279,7 @@ class _TlsConnection(TlsStream):
         self._is_closed = False
         self._coalesced: bytearray | None = None
         self._coalesce_until = 0.0
-        self._sent_bytes = 0
+        self._sent_bytes = self._received_bytes = 0
 
     def set_receiver(self, receiver: Receiver) -> None:
         if self._reader is None:  # The connection has closed already.
@@ -305,6 +306,9 @@ class _TlsConnection(TlsStream):
     def get_stream_offsets(self) -> tuple[int, int]:
         self._flush_frames()
         return self._sent_bytes - count_unacknowledged_bytes(self._transport), self._sent_bytes
+
+    def get_received_bytes(self) -> int:
+        return self._received_bytes
 
     def probe_congestion(self) -> bool | None:
         return probe_congestion(self._transport)
@@ -362,7 +366,8 @@ class _TlsConnection(TlsStream):
                 self.data_received(chunk)
             return
         incoming = self._incoming
-        self._traffic.received_bytes += incoming.write(data)
+        self._traffic.received_bytes += (byte_count := incoming.write(data))
+        self._received_bytes += byte_count
         try:
             # Each read returns a whole record, so no plaintext stays behind in OpenSSL.
             while (byte_count := incoming.pending) and self._receiver is not None:

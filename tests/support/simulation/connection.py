@@ -114,6 +114,9 @@ class SimulatedConnection:
     def get_stream_offsets(self):
         return self._acknowledged_bytes + self._transmitted_bytes, self._sent_bytes
 
+    def get_received_bytes(self):
+        return self._remote.get_stream_offsets()[0]
+
     def probe_congestion(self):
         """The simulated network has no TCP."""
 

@@ -37,7 +37,7 @@ MAX_OWN_DELAY = 0.1
 LOADED_BYTES_PER_SECOND = 0.7 * MIN_BYTES_PER_SECOND
 LOAD_SETTLING_DURATION = 3.0
 MIN_MEASURED_BACKLOG_BYTES = 16 << 10
-RESPONSE_READING_COUNT = 4  # A large response counts at once, so its rate needs several checks.
+CLIENT_READING_COUNT = 4  # A large response counts at once, so its rate needs several checks.
 # From this mean lateness of timers, a leader is so short of CPU that it batches writes.
 STARVED_LAG = 0.005
 STARVED_MEASUREMENT_COUNT = 6
@@ -80,8 +80,8 @@ class LeadershipTransfer:
         self._replica = replica
         self._loaded_at = -math.inf
         self._uplink_reading = -math.inf, 0  # A time, and the bytes delivered until then.
-        # The times of the last checks, each with the bytes of the responses until then.
-        self._response_readings: deque[tuple[float, int]] = deque(maxlen=RESPONSE_READING_COUNT)
+        # The times of the last checks, each with the `client_bytes` until then.
+        self._client_readings: deque[tuple[float, int]] = deque(maxlen=CLIENT_READING_COUNT)
         self._was_late = False  # The last timer.
         self._log = replica.log
         self._own_id = replica.identity.member_id
@@ -207,7 +207,7 @@ class LeadershipTransfer:
         while True:
             due_time = get_time() + (delay := self._get_check_delay())
             await asyncio.sleep(delay)
-            self._response_readings.append((get_time(), self._endpoint.overload.response_bytes))
+            self._client_readings.append((get_time(), self._endpoint.overload.client_bytes))
             lag = max(get_time() - due_time, self._endpoint.overload.loop_lag)
             if lag > STARVED_LAG and await self._is_starved():
                 return Impairment.CPU_STARVED
@@ -236,12 +236,12 @@ class LeadershipTransfer:
                 self._loaded_at = now
         return now < self._loaded_at + LOAD_SETTLING_DURATION
 
-    def _was_uplink_loaded(self, start_time: float, initial_bytes: int) -> bool:
-        """Reads fill it too: with replies to other peers, and with responses to clients."""
+    def _was_network_loaded(self, start_time: float, initial_bytes: int) -> bool:
+        """Reads fill the uplink too, and uploads fill the downlink, which delays the replies."""
         now, endpoint = self._runtime.get_time(), self._endpoint
-        reading_time, response_bytes = self._response_readings[0]
-        rate = (endpoint.overload.response_bytes - response_bytes) / (now - reading_time)
-        rate += (endpoint.count_delivered_bytes() - initial_bytes) / (now - start_time)
+        reading_time, client_bytes = self._client_readings[0]
+        rate = (endpoint.overload.client_bytes - client_bytes) / (now - reading_time)
+        rate += (endpoint.count_transferred_bytes() - initial_bytes) / (now - start_time)
         return rate > LOADED_BYTES_PER_SECOND
 
     async def _is_starved(self) -> bool:
@@ -290,7 +290,8 @@ class LeadershipTransfer:
     async def _is_slower_than_voters(self, impairment: Impairment) -> bool:
         if self._have_others_resigned(impairment):
             return False
-        start_time, initial_bytes = self._runtime.get_time(), self._endpoint.count_delivered_bytes()
+        start_time = self._runtime.get_time()
+        initial_bytes = self._endpoint.count_transferred_bytes()
         calls = self._request_cpu_reports(LAG_CALL_TIMEOUT)
         own_lag = await measure_lag(self._runtime)
         await asyncio.gather(*calls, return_exceptions=True)
@@ -301,7 +302,7 @@ class LeadershipTransfer:
             is_slower = voter_lag < STARVED_LAG < own_lag and own_lag > VOTER_LAG_RATIO * voter_lag
             # A general pause may have ended before the voters began to measure.
             return is_slower and await measure_lag(self._runtime) > STARVED_LAG
-        is_loaded = self._was_uplink_loaded(start_time, initial_bytes)
+        is_loaded = self._was_network_loaded(start_time, initial_bytes)
         return max(own_lag, voter_lag) < BUSY_LAG and not is_loaded
 
     def _list_successors(self, impairment: Impairment) -> list[MemberId]:

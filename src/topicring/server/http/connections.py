@@ -235,6 +235,7 @@ class Connection(asyncio.Protocol):
                 self._manager.connections.move_to_end(self)
                 start_request(body)
                 return
+        self._manager.count_input(self, len(data))
         if self._has_backlog:
             self._has_backlog = has_unread_input(self.transport)
         else:
@@ -454,8 +455,13 @@ class ConnectionManager:
     """The protocol factory. Past its limit it closes the least recently used idle connection."""
 
     def __init__(
-        self, handle_request: Callable[[Connection, Request], None], budget: MemoryBudget
+        self,
+        handle_request: Callable[[Connection, Request], None],
+        budget: MemoryBudget,
+        count_input: Callable[[Connection, int], None] = lambda *_: None,
     ) -> None:
+        """`count_input` gets the received bytes, except those of a repeated query."""
+        self.count_input = count_input
         self.budget = budget
         self.loop = asyncio.get_running_loop()
         self.connections: OrderedDict[Connection, None] = OrderedDict()  # By last use.

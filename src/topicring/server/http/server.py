@@ -121,7 +121,9 @@ class HttpServer:
 
     async def start(self) -> None:
         """Listen. Afterwards `port` is the bound port, also if the listen address had port 0."""
-        self._connections = ConnectionManager(self._handle_request, self._budget)
+        self._connections = ConnectionManager(
+            self._handle_request, self._budget, self._count_client_bytes
+        )
         listener = Listener(self._connections, self._ssl_context)
         if self._worker:
             listener.accept_passed_connections(self._worker.http_listener)
@@ -308,8 +310,7 @@ class HttpServer:
             is_shedding = self._overload.compute_entry_level() > 0
             response = self._slow_requests.log_request(call, response, duration, is_shedding)
         sent_bytes = response.count_bytes()
-        if call.connection.remote_address != call.connection.local_address:
-            self._overload.response_bytes += sent_bytes
+        self._count_client_bytes(call.connection, sent_bytes)
         if sent_bytes > BODY_CHUNK_BYTES or response.parts:
             memory = Reservation(self._budget, ticket.memory.owner if ticket else call.client)
             self._start_large_response(call, response, memory)
@@ -321,6 +322,10 @@ class HttpServer:
             )
         else:
             call.connection.send_response(call.request, response)
+
+    def _count_client_bytes(self, connection: Connection, byte_count: int) -> None:
+        if connection.remote_address != connection.local_address:
+            self._overload.client_bytes += byte_count
 
     def _build_response(self, call: RoutedRequest, outcome: Response | Exception) -> Response:
         if isinstance(outcome, Response):
