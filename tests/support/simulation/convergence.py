@@ -3,7 +3,6 @@
 import collections
 
 from tests.support.simulation.history import ViolationError
-from topicring.balancing.spread import count_possible_groups
 from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START
 from topicring.model.ring import VOTER_COUNT
 from topicring.model.worker_names import get_credential_name
@@ -55,11 +54,15 @@ def _is_surplus_worker(name, peers, group_count):
         for other_name, peer in peers.items()
         if peer.membership.replica and get_credential_name(other_name) == get_credential_name(name)
     )
-    infos = [peer.endpoint.local for peer in peers.values()]
-    return (
-        sum(count >= _MAX_SIBLING_COUNT for count in sibling_counts.values()) == group_count
-        and count_possible_groups(info for info in infos if not info.avoids_voting) <= group_count
+    willing_counts = collections.Counter(
+        get_credential_name(other_name)
+        for other_name, peer in peers.items()
+        if not peer.endpoint.local.avoids_voting
     )
+    # A credential has at most one voter in each group.
+    vote_count = sum(min(count, group_count + 1) for count in willing_counts.values())
+    is_full = sum(count >= _MAX_SIBLING_COUNT for count in sibling_counts.values()) == group_count
+    return is_full and vote_count < VOTER_COUNT * (group_count + 1)
 
 
 def _is_caught_up(replica, newest):

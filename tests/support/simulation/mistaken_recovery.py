@@ -12,7 +12,7 @@ from tests.support.simulation.history import ViolationError
 from tests.support.simulation.network import Partition
 from tests.support.simulation.recoveries import SYNC_DELAY
 from tests.support.simulation.recovery_operator import recover_ranges
-from tests.support.simulation.resources import wait_for_free_reserves
+from tests.support.simulation.resources import wait_for_free_reserves, wait_for_redundant_copies
 from topicring.model.errors import TopicringError
 from topicring.model.request_id import generate_request_id
 
@@ -66,6 +66,7 @@ async def run_mistaken_recovery(exchange, workload):
     await asyncio.sleep(5)
     await workload.stop()
     await exchange.wait_until_converged()
+    await wait_for_redundant_copies(exchange, group_id)
     if exchange.scenario.has_resource_limits:  # The limits follow the rows that the monitor sees.
         await wait_for_free_reserves(exchange)
 

@@ -44,14 +44,7 @@ async def run_recovery_fault(exchange, workload):
     await workload.stop()
     await exchange.wait_until_converged()
     if name == "rival_recoveries" and exchange.scenario.has_resource_limits:
-        _move_kept_copies(exchange.nodes.values())
         await wait_for_free_reserves(exchange)
-
-
-def _move_kept_copies(nodes):
-    """After `--keep`, copies stay until operators move them. The disk limits have no room."""
-    for node in nodes:
-        node.drive.delete_copies("quarantine")
 
 
 async def _recover_once(exchange, rng, survivors):

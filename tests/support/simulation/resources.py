@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import math
+from unittest import mock
 
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
+from topicring.recovery.quarantine import QuarantineCleaner
 from topicring.replica.space import IDLE_CHECK_PERIOD
 from topicring.storage.errors import CorruptDataError
 
@@ -28,6 +30,24 @@ async def wait_for_free_reserves(exchange):
     await asyncio.sleep(IDLE_CHECK_PERIOD)
     await exchange.wait_until_resolved(find_warning)
     await asyncio.sleep(IDLE_CHECK_PERIOD)  # The leaders' reports of low space expire.
+
+
+async def wait_for_redundant_copies(exchange, group_id):
+    """Fails unless every peer deletes its quarantined copies of `group_id`, which has lost nothing.
+
+    The peers act as if they lacked space, since the raised disk limits may have room for them.
+    """
+
+    def find_copy():
+        for node in exchange.nodes.values():
+            for name in (image := node.drive.image).quarantined:
+                with contextlib.suppress(CorruptDataError):
+                    if image.load_quarantined(name).identity.group_id == group_id:
+                        return f"peer {node.name} keeps the redundant copy {name}"
+        return None
+
+    with mock.patch.object(QuarantineCleaner, "_lacks_space", lambda _: True):
+        await exchange.wait_until_resolved(find_copy)
 
 
 class ResourceLimits:

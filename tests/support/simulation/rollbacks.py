@@ -5,6 +5,7 @@ Each leaves a current copy of every range, so that no acknowledged write may be 
 
 import asyncio
 import contextlib
+import math
 from unittest import mock
 
 from tests.support.simulation.election_operator import attempt_election
@@ -18,6 +19,7 @@ from topicring.model.request_id import generate_request_id
 from topicring.model.ring import COPY_COUNT
 from topicring.recovery.copies import describe_stored_copy
 
+_NOTICE_DELAY = 3.0
 _REPAIR_DELAY = 60.0  # After which the operator runs `recover`.
 
 
@@ -89,6 +91,7 @@ async def _restore_recent_disk(exchange, rng, workload):
         node.drive.restore(image)
         node.drive.watermarks.update(watermarks)
         node.start()
+        notice = asyncio.ensure_future(_is_still_leading(log.leader and leader, log.term))
         if not _has_majority_without(exchange, log.configuration, node):
             await asyncio.sleep(_REPAIR_DELAY)
             identity, nodes = node.stored_identity, exchange.nodes.values()
@@ -100,8 +103,16 @@ async def _restore_recent_disk(exchange, rng, workload):
                 )
         if is_observed:
             await exchange.wait_until(lambda: _has_new_id_or_term(node, member_id, log.term))
+        if is_observed and await notice:
+            await exchange.wait_until(lambda: _has_new_id_or_term(node, member_id, math.inf))
     await asyncio.sleep(5)
     await workload.stop()
+
+
+async def _is_still_leading(log, term):
+    """Return whether `log` leads `term` long enough to hear from a member that starts now."""
+    await asyncio.sleep(_NOTICE_DELAY)
+    return bool(log) and log.is_leader and log.term == term
 
 
 def _has_new_id_or_term(node, member_id, term):
