@@ -14,6 +14,10 @@ from tests.support.faults.exchange import CONDITION_TIMEOUT, get_loopback_host
 from tests.support.releases import PREVIOUS_RELEASE, RELEASE_COMMITS, get_release_python
 from topicring import Client, InvalidRequestError, OverloadedError, TopicringError
 
+REFUSALS = {  # By whether the entry peer is upgraded.
+    True: (InvalidRequestError, "upgrade that peer"),
+    False: (OverloadedError, r"replicas of range .* are overloaded"),
+}
 ROW_COUNT = 3000
 VECTORS = np.random.default_rng(0).random((ROW_COUNT + 1, 16), np.float32)
 
@@ -118,8 +122,11 @@ def test_two_releases_answer_only_the_filters_on_which_they_agree(tmp_path, is_e
             [batched] = client.query_many(VECTORS[:1], filter=conditions, **options)
             assert single.results == batched.results and single.stats.ranges_searched == 2
             assert [hit.metadata for hit in single.results] == [{}] * 1000
+        facets = client.count_facets(VECTORS[0], k=1000, facets=["publisher"], allow_partial=False)
+        assert [item.count for item in facets.facets["publisher"]] == [1000]
+        error_type, message = REFUSALS[is_entry_upgraded]
         for condition in ({"words": "snø"}, {"gt": {"time": "2024"}}):
-            with pytest.raises(InvalidRequestError if is_entry_upgraded else OverloadedError):
+            with pytest.raises(error_type, match=message):
                 client.query(VECTORS[0], filter={"metadata.title": condition}, timeout=2, **options)
             assert client.query(VECTORS[0], **options).stats.ranges_searched == 2
 

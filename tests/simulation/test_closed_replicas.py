@@ -31,11 +31,14 @@ async def test_rejoin_of_the_same_group_triggers_a_collection(controller):
     exchange, [group_id] = controller.exchange, controller.get_group_ids()
     node = controller.get_voters(group_id)[-1]
     identity, closed_count = node.stored_identity, node.peer.get_closed_replica_count()
+    table = weakref.ref(node.replica.state.table)
     with controller.partition_nodes([node], exchange.nodes.values()):
         await exchange.wait_until(lambda: node not in exchange.get_group_nodes(group_id))
     await exchange.wait_until(lambda: node.is_ready and node.stored_identity != identity)
     assert node.stored_identity.group_id == group_id
     assert node.peer.get_closed_replica_count() > closed_count
+    gc.collect()
+    assert table() is None
 
 
 @pytest.mark.parametrize("iteration_count", range(8))

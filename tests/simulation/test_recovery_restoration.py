@@ -97,6 +97,35 @@ def test_a_mistaken_recovery_is_undone(harness):
             await restore_group(operator, group)
 
 
+@pytest.mark.parametrize("duration", [10, 90])
+@pytest.mark.parametrize("cut_off_count", [1, 2])
+def test_grant_against_a_running_side_without_a_leader_loses_no_write_silently(
+    harness, cut_off_count, duration
+):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        nodes, group = sort_leader_last(nodes), format_group(nodes[0])
+        cut_off, lost, holders = nodes[:cut_off_count], nodes[cut_off_count:3], nodes[3:]
+        partition = Partition(frozenset(node.name for node in cut_off))
+        harness.exchange.fabric.add_partition(partition)
+        assert await harness.client.send_write(harness.create_registration(50), node=holders[-1])
+        expected_keys = get_keys(holders[-1])
+        harness.destroy_nodes(lost)
+        await harness.recover_ranges(cut_off[0])
+        await asyncio.sleep(duration)
+        harness.exchange.fabric.remove_partition(partition)
+        harness.add_nodes(len(lost))
+        await asyncio.sleep(20)
+        if "--keep" in (holders[0].peer.get_status().unready_reason or ""):
+            await keep_side(cut_off[0], holders[-1])
+        else:
+            assert group in await collect_notices(harness)
+            await restore_group(cut_off[0], group)
+        assert await collect_notices(harness) == {}
+        assert harness.list_stored_keys() == expected_keys
+
+
 def test_a_peer_leaves_only_once_the_ring_has_its_lost_writes(harness):
     @harness.run_test
     async def run_steps():

@@ -8,6 +8,7 @@ from tests.support.simulation.recovery_harness import RecoveryHarness, sort_lead
 from tests.support.simulation.script import define_script_test, run_script
 from topicring.model.errors import ClockSkewError, InvalidRequestError, RequestExpiredError
 from topicring.model.request_id import generate_request_id
+from topicring.protocol.replica_messages import RowOutcome
 
 DAY = 86_400
 
@@ -111,3 +112,29 @@ async def test_group_without_leases_is_live_and_says_why_it_has_none(controller)
         lambda: newcomer.is_ready and newcomer.replica.log.has_lease()
     )
     assert newcomer.peer.get_status().quorum_read_cause is None
+
+
+@pytest.mark.parametrize("delay", [0.0, 0.1, 0.3, 0.6, 1.0, 2.0])
+def test_write_just_after_all_clocks_step_back_has_a_definite_outcome(delay):
+    """Until the voters' next replies, the leader may still have their old time, like the key."""
+
+    async def step_clocks_back(controller):
+        own_id, other_id = controller.get_group_ids()
+        leader, node = controller.get_voters(own_id)[0], controller.get_voters(other_id)[0]
+        key = controller.get_interval(own_id).start
+        request_id = generate_request_id(node.host.get_wall_time(), node.peer.runtime.rng)
+        for host in controller.exchange.hosts:
+            host.wall_clock_error = -DAY
+        await asyncio.sleep(delay)
+        deletion = node.peer.coordinator.delete([key], None, request_id, 5.0)
+        [outcome] = await node.process.run(deletion)
+        await asyncio.sleep(10)
+        if leader.replica.state.history.count_record_rows(request_id + b"d"):
+            assert outcome == RowOutcome.ABSENT and delay < 2
+        else:
+            assert isinstance(outcome, ClockSkewError)
+        for host in controller.exchange.hosts:
+            host.synchronize_wall_clock()
+        await asyncio.sleep(2)
+
+    run_script(step_clocks_back, (5, 5))

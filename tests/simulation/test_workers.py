@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tests.support.simulation.faults import DEFAULT_FAULTS
 from tests.support.simulation.run import apply_load, run_scenario, start_ring
 from tests.support.simulation.scenario import build_plain_scenario
 from topicring.balancing.placement import REMOVE_AFTER
@@ -95,3 +96,36 @@ def test_surplus_workers_are_gateways_and_leave_room_for_other_credentials():
 
     options = {"worker_counts": (1, 1, 1, 2, 2), "peer_count": 3}
     run_scenario(build_plain_scenario(**options), script=run_phases)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_workers_that_start_at_once_leave_room_for_other_credentials(seed):
+    async def run_phases(exchange):
+        founders = [exchange.add_node() for _ in range(3)]
+        exchange.choose_seeds = lambda _: [node.address for node in founders]
+        nodes = founders + [exchange.add_worker(node) for node in founders * 10]
+        await exchange.wait_until(lambda: all(node.peer for node in nodes))
+        await exchange.run_bootstrap(founders)
+        await exchange.wait_until(lambda: all(node.is_serving for node in nodes))
+        assert sum(node.replica is None for node in nodes) == 3 * (11 - 6)
+        for _ in range(2):
+            exchange.add_credential()
+        await exchange.wait_until(lambda: count_ranges(exchange) == 2)
+
+    options = {"worker_counts": (1, 1, 1, 2, 2), "peer_count": 3, "seed": seed}
+    run_scenario(build_plain_scenario(**options), script=run_phases)
+
+
+def test_surplus_workers_keep_the_promises_under_faults():
+    async def run_phases(exchange):
+        await start_ring(exchange)
+        nodes = [exchange.add_worker(node) for node in [*exchange.nodes.values()][:1] * 8]
+        await exchange.wait_until_converged()
+        assert sum(node.replica is None for node in nodes) == 9 - 6
+        async with apply_load(exchange):
+            await asyncio.sleep(30.0)
+
+    options = {"worker_counts": (1,) * 5, "peer_count": 5, "request_rate": 3.0}
+    scenario = build_plain_scenario(**options, faults=DEFAULT_FAULTS, mean_fault_gap=2.0)
+    counters = run_scenario(scenario, script=run_phases).counters
+    assert counters["rows.acknowledged"] and any(name.startswith("fault.") for name in counters)

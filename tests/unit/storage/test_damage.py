@@ -117,7 +117,9 @@ async def test_missing_or_short_file_is_detected_at_a_start(disk, file_system, n
     ]
     file_system.put_node(path, None if damage == "missing" else File(node.freeze()[:-1]))
     with pytest.raises(CorruptDataError):
-        (await disk.load()).snapshot.files[0].read_at(0, 1)
+        [file] = (await disk.load()).snapshot.files
+        assert file.damage  # Known without a read, so that the start can repair it.
+        file.read_at(0, 1)
     await disk.quarantine()
     assert await disk.load() is None
     with pytest.raises(CorruptDataError):
