@@ -111,3 +111,31 @@ become weaker:
 | `test_deduplication_records_survive` | Proof that a retry succeeds after an upgrade, since it accepts `CONFLICT` | Another test retries with the original payloads, and requires `APPLIED`. |
 | `test_checkpoints_are_amortised_and_restore_the_state` | The upper bound on the log between checkpoints | It has both bounds. |
 | `test_successor_is_a_healthy_caught_up_voter` | The case without a successor | It has that case. |
+
+## Five more survivors, from the review of 0.6.0
+
+Each mutation was applied alone, and its test then failed.
+
+| Condition removed | Fails |
+|---|---|
+| A repair takes only the rows that it has itself | `test_repair_takes_neither_a_changed_row_nor_a_deleted_one` |
+| `_check_id` after a disk write | `test_follower_that_resumes_during_a_disk_write_does_not_acknowledge_it` |
+| A repair's checkpoint names no damaged file | `test_repair_stores_no_checkpoint_with_a_reused_file_that_is_damaged` |
+| A mismatch counts only against the hashed state | `test_mismatch_counts_only_against_the_state_that_was_hashed` |
+| A write checks the handoff again after its turn | `test_write_starts_again_if_a_handoff_has_begun_while_it_waited` |
+
+## Tests that had become weaker in 0.6
+
+| Had lost | Now |
+|---|---|
+| After rival recoveries, the simulated operator deleted all quarantined copies. | It deletes none. The disk limits still grow by the copies of the rejected side, which must stay. |
+| Those limits hid a kept side's copies that never became redundant. | After a mistaken recovery, the peers act as if they lacked space, and must delete them. Reverting 8549ad70's rule fails both seeds of the suite. A first version without that pressure failed every seed, since the newest 3 copies stay by design. |
+| The convergence check asked the product how many groups can form, and no fault met a surplus worker. | It counts the votes itself, and a script runs the default faults beside 3 surplus workers. It accepts over 6 workers of a credential in a group, because founders are not admitted. |
+| 33 workers no longer started at once. | They do, before 3 of them found the ring, and exactly 15 stay without a range. The old test made 23 or more of them founders, so its excess was not one of concurrent admissions. |
+| No write was sent just after all clocks step back. | One is sent after each of six delays. It is applied, or refused with `clock_skew` and never applied. After 2 s it must be refused. |
+| Any later term excused a rolled-back follower that kept its id. | Only if its leader was gone within 3 s of its start. |
+| No mistaken grant met a running side without a leader. | A script has 8 such cases. Each must raise a dispute or advise `--restore`, and end with every row. Random runs still omit it. |
+| The random runs held writes for 0.4 s only. | Half of the groups hold them for the longest period. |
+
+Three later changes stay. A stopped older peer is named until its roster entry expires, because every peer now learns of it by gossip.
+The fuzzer's operator confirms no restored voter that lacks entries, and the simulator rolls back no group's voters all together: both are outside the fault model, and have scripts of their own.

@@ -16,6 +16,7 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from tests.support.cluster_commands import fetch_status, is_ready, is_token_refused
+from tests.support.host_processes import Gateway
 from tests.support.institutions import create_institution
 from tests.support.open_bugs import mark_open_bug
 from tests.support.trust_commands import run_command
@@ -265,6 +266,22 @@ def test_peer_that_no_record_lists_is_renewed(monkeypatch):
         monkeypatch.setattr(TrustSession, "exchange_roots", report_link)
         output = run_command(cluster.exchange_dir, cluster.peers[0], "renew", "--all")
         assert "Renewed 3 of 3" in output
+
+
+def test_peer_without_a_range_is_renewed_and_gets_the_new_root(tmp_path):
+    with LocalCluster(peers=3) as cluster:
+        directory, first = cluster.exchange_dir, cluster.peers[0]
+        gateway = Gateway(cluster, tmp_path)
+        with gateway.process as process, contextlib.ExitStack() as stack:
+            stack.callback(process.kill)
+            with Client(first.url) as client:
+                wait_until(lambda: "gateway" in {peer.name for peer in client.get_peers().peers})
+            assert "Renewed 4 of 4" in run_command(directory, first, "renew", "--all")
+            run_command(directory, first, "replace-root")
+            token = Authority.load(directory).issue_token("local")
+            run_command(directory, first, "replace-root", "--finish")
+            with Client(gateway.url, token, timeout=60) as client:
+                assert client.get(client.register([0.5] * 16, "source")).source == "source"
 
 
 def test_renew_asks_every_via_for_a_missing_peer_and_fails_if_some_peer_is_silent(
