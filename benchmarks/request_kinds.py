@@ -117,7 +117,8 @@ KINDS = {
 
 def describe_error(error):
     if isinstance(error, BulkWriteError):
-        error = next(itertools.chain(error.unknown.values(), error.refused.values()))
+        errors = *error.unknown.values(), *error.refused.values()
+        error = min(errors, key=lambda cause: type(cause) is TopicringError)  # That is "not sent".
     return error.code, re.sub(r"[0-9a-f]{8,}|\d+", "N", str(error))[-100:]
 
 

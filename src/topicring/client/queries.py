@@ -22,7 +22,13 @@ from topicring.client.errors import PartialResultError, PartialResultWarning
 from topicring.client.retry import RequestAttempts, Session, is_retryable
 from topicring.model import api
 from topicring.model.encoder import validate_text
-from topicring.model.errors import InvalidRequestError, TooLargeError, TopicringError, build_error
+from topicring.model.errors import (
+    InvalidRequestError,
+    OverloadedError,
+    TooLargeError,
+    TopicringError,
+    build_error,
+)
 
 Filter = Mapping[str, Any]
 Distinct = Literal["source"]
@@ -201,6 +207,8 @@ def _send_batch(
         answered = (row for row in rows if row in answers)
         if failure or any(_has_failed_range(requests[row], answers[row]) for row in answered):
             call.avoid_peer()
+        if isinstance(failure, OverloadedError):
+            call.record_refused_queries()
         if failure and not (yield from call.wait_for_retry()):
             raise failure
     return [answers[row] for row in requests]

@@ -1,30 +1,49 @@
-"""Bounds the backlog of refused reads that a lasting overload leaves in one client.
+"""Bounds the retries of one client's refused reads: their rate, and their backlog.
 
-Retries hide a burst, but under a lasting overload they only change which reads fail. Their backlog
-then drains with the ring's spare capacity alone, long after the overload has ended.
+A refusal costs a peer CPU and bandwidth, so unlimited retries leave it none for answers. A retry
+therefore waits for a token, and answers earn the tokens. Under a lasting overload, retries only
+change which reads fail, and their backlog would outlast it. So few reads may then wait at all.
 """
 
+import contextlib
 import math
+from collections.abc import Iterator
 
-MAX_RETRYING_READS = 16
-LIMIT_DURATION = 10.0  # After the last read whose retries were in vain.
+MAX_TOKENS = 100
+TOKENS_PER_SECOND = 5  # More than a sequential caller uses.
+TOKENS_PER_ANSWER = 2  # Above 1, so that the retries of a burst speed up while they succeed.
+MAX_WAITING_READS = 16
+BACKLOG_LIMIT_DURATION = 10.0  # After the last read that was refused until its deadline.
 
 
 class ReadRetryLimiter:
-    """Thread-safe without a lock: a lost update admits one more retry."""
+    """Thread-safe without a lock: a lost update only misjudges one retry."""
 
     def __init__(self) -> None:
-        self._retrying_calls: set[object] = set()
-        self._expiry = -math.inf
+        self._token_count: float = MAX_TOKENS
+        self._refill_time = self._backlog_limit_expiry = -math.inf
+        self._waiters: set[object] = set()
 
-    def try_admit_retry(self, call: object, now: float) -> bool:
-        """Return whether `call` may retry a 429. It counts until `release_call`."""
-        self._retrying_calls.add(call)
-        return now >= self._expiry or len(self._retrying_calls) <= MAX_RETRYING_READS
+    def record_answers(self, count: int) -> None:
+        """A negative `count` takes back a response that has turned out to be a refusal."""
+        self._token_count += TOKENS_PER_ANSWER * count
 
     def record_failure(self, now: float) -> None:
         """Record that a read was refused until its deadline."""
-        self._expiry = now + LIMIT_DURATION
+        self._backlog_limit_expiry = now + BACKLOG_LIMIT_DURATION
 
-    def release_call(self, call: object) -> None:
-        self._retrying_calls.discard(call)
+    def try_take_token(self, now: float) -> bool:
+        refill_count = TOKENS_PER_SECOND * (now - self._refill_time)
+        token_count, self._refill_time = min(self._token_count + refill_count, MAX_TOKENS), now
+        has_token = token_count >= 1
+        self._token_count = token_count - has_token
+        return has_token
+
+    @contextlib.contextmanager
+    def enqueue_read(self, now: float) -> Iterator[bool]:
+        """Enclose a read's wait for its retry. Yield whether it may wait."""
+        self._waiters.add(waiter := object())
+        try:
+            yield now >= self._backlog_limit_expiry or len(self._waiters) <= MAX_WAITING_READS
+        finally:
+            self._waiters.remove(waiter)

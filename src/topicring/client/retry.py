@@ -160,7 +160,10 @@ class Session:
         return self._upload_windows.get(key) or self._upload_windows.setdefault(key, UploadWindow())
 
     def get_read_limiter(self) -> ReadRetryLimiter:
-        return self._read_limiters.setdefault(os.getpid(), ReadRetryLimiter())
+        key = os.getpid()
+        return self._read_limiters.get(key) or self._read_limiters.setdefault(
+            key, ReadRetryLimiter()
+        )
 
     def get_publisher(self) -> str:
         self.check_write_access()
@@ -236,7 +239,7 @@ class RequestAttempts:
         self._min_congested_timeout = min(self._attempt_timeout, timeout / 2) / 2
         self._last_upload: tuple[UploadWindow, int, float] | None = None  # Its bytes and start.
         self._max_retry_reserve = timeout / ATTEMPTS_PER_DEADLINE
-        self._read_limiter: ReadRetryLimiter | None = None  # Set once a read has got a 429.
+        self._is_refused_read = False  # Once it has got a 429.
         self._has_turn = False  # `wait_for_turn` has chosen the URL of the next attempt.
         self._url = self._urls[0]  # Of the last attempt.
         self._failure_count = 0
@@ -307,19 +310,6 @@ class RequestAttempts:
 
         A callable `body` is called just before each attempt.
         """
-        try:
-            return (yield from self._repeat_request(method, target, body, response_type))
-        finally:
-            if self._read_limiter is not None:
-                self._read_limiter.release_call(self)
-
-    def _repeat_request(
-        self,
-        method: str,
-        target: str,
-        body: bytes | Callable[[], bytes] | None,
-        response_type: type[T],
-    ) -> Procedure[T]:
         session = self._session
         failure: TopicringError | None = None
         while True:
@@ -344,6 +334,8 @@ class RequestAttempts:
                 failure = error
             else:
                 session.selector.record_success(self._url)
+                if not self._is_write:
+                    session.get_read_limiter().record_answers(1)
                 return result
             self.is_rate_limited = failure.reason == ErrorReason.WRITE_RATE
             if failure.reason == ErrorReason.ENCODER_LOADING:
@@ -351,10 +343,7 @@ class RequestAttempts:
             if isinstance(failure, OutcomeUnknownError):
                 self.unknown_outcome = failure
             elif isinstance(failure, OverloadedError) and not self._is_write:
-                self._read_limiter = session.get_read_limiter()
-                if not self._read_limiter.try_admit_retry(self, session.clock()):
-                    self.avoid_peer()
-                    raise failure
+                self._is_refused_read = True
             elif isinstance(failure, OverloadedError) and not self.is_rate_limited:
                 self.record_overload(1.0)
             if is_retryable(failure) or self._url in self._foreign_urls:
@@ -362,8 +351,6 @@ class RequestAttempts:
                 has_peer_url = not self._foreign_urls.issuperset(self._urls)
                 if has_peer_url and (yield from self.wait_for_retry()):
                     continue
-                if self._read_limiter is not None:
-                    self._read_limiter.record_failure(session.clock())
             raise merge_errors(self.unknown_outcome, failure)
 
     def record_overload(self, refused_share: float) -> None:
@@ -371,6 +358,11 @@ class RequestAttempts:
         if self._last_upload is not None:
             window, body_bytes, start_time = self._last_upload
             window.record_refusal(body_bytes, refused_share, start_time, self._session.clock())
+
+    def record_refused_queries(self) -> None:
+        """Record that the last response refused queries of its batch as an overload."""
+        self._is_refused_read = True
+        self._session.get_read_limiter().record_answers(-1)
 
     def _wait_for_window(self, is_urgent: bool) -> Procedure[bool]:
         """Choose `_url`, and wait for its window. Return False if the call must end."""
@@ -420,7 +412,21 @@ class RequestAttempts:
         self._session.selector.record_failure(self._url, self._session.clock())
 
     def wait_for_retry(self) -> Procedure[bool]:
-        """Back off if a round of URLs has failed. Return whether to make another attempt."""
+        """Return whether to make another attempt."""
+        if not self._is_refused_read:
+            return (yield from self._back_off())
+        session, limiter = self._session, self._session.get_read_limiter()
+        with limiter.enqueue_read(session.clock()) as may_wait:
+            if not may_wait:
+                return False
+            while (yield from self._back_off()):  # Without a token, it skips that attempt.
+                if limiter.try_take_token(session.clock()):
+                    return True
+        limiter.record_failure(session.clock())
+        return False
+
+    def _back_off(self) -> Procedure[bool]:
+        """Wait if a round of URLs has failed. Return whether time for an attempt remains."""
         session = self._session
         self._failure_count += 1
         is_first_contact = self._has_default_timeout and not session.has_reached_peer
