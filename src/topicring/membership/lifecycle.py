@@ -301,7 +301,8 @@ class MembershipLifecycle:
                 await self._run_step()
             except DiskFailedError as error:
                 logger.error("the disk failed, so this peer holds no replica for now: %s", error)
-                self._enter_state(DiskFailed(error, self.fenced_replica))
+                # A copy, because the traceback keeps the replica's memory and its deleted files.
+                self._enter_state(DiskFailed(type(error)(*error.args), self.fenced_replica))
             except Exception as error:
                 self._report_fatal_error(TopicringError(f"the replica failed: {error!r}"))
                 raise
@@ -312,6 +313,8 @@ class MembershipLifecycle:
             case Gateway():
                 await self._changed.wait_until(self._can_exit)
             case DiskFailed():
+                if self.release_memory:
+                    await self.release_memory()
                 await self._reopen_disk()
             case Active():
                 try:

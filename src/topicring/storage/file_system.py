@@ -134,6 +134,20 @@ def use_temporary_path(file_system: FileSystem, path: str) -> Iterator[str]:
         raise
 
 
+@contextlib.contextmanager
+def truncate_after_failure(file_system: FileSystem, path: str) -> Iterator[None]:
+    """Empty the file that the block creates at `path`, unless it has been renamed.
+
+    Deleting it frees no space while the error's traceback keeps its descriptor open.
+    """
+    try:
+        yield
+    except Exception:
+        with contextlib.suppress(OSError):  # The first error has the better message.
+            file_system.open_file(path, is_writable=True).truncate(0)
+        raise
+
+
 def rename_durably(file_system: FileSystem, source: str, target: str) -> None:
     file_system.rename(source, target)
     file_system.sync_directory(target.rpartition("/")[0])

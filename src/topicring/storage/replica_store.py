@@ -34,6 +34,7 @@ from topicring.storage.file_system import (
     measure_files,
     rename_durably,
     translate_errors,
+    truncate_after_failure,
     use_temporary_path,
 )
 from topicring.storage.files import Content, FileRef, MemoryFile, StoredFile
@@ -318,11 +319,13 @@ class ReplicaStore:
     ) -> tuple[str, LogFile, dict[str, DiskFile]]:
         file_system, directory = self._file_system, self._find_next_path(prefix)
         snapshot = stored.snapshot
-        with use_temporary_path(file_system, directory) as temporary_directory:
+        with (
+            use_temporary_path(file_system, directory) as temporary_directory,
+            truncate_after_failure(file_system, path := f"{temporary_directory}/{LOG_NAME}"),
+        ):
             file_system.create_directory(temporary_directory)
             files = self._add_files(snapshot, temporary_directory, {})
             header = LogHeader(stored.identity, 1, snapshot.point, _list_refs(snapshot))
-            path = f"{temporary_directory}/{LOG_NAME}"
             log = LogFile.create(file_system, path, header, snapshot.chunks)
             log.add_entries(stored.hard_state, stored.entries)
             log.finish()
@@ -363,7 +366,10 @@ class ReplicaStore:
         header = LogHeader(
             old.header.identity, old.header.number + 1, snapshot.point, _list_refs(snapshot)
         )
-        with use_temporary_path(file_system, old.path) as temporary_path:
+        with (
+            use_temporary_path(file_system, old.path) as temporary_path,
+            truncate_after_failure(file_system, temporary_path),
+        ):
             new = LogFile.create(file_system, temporary_path, header, snapshot.chunks)
             with self._lock:
                 offset = old.find_offset(snapshot.point.index + 1)

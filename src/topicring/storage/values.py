@@ -10,6 +10,7 @@ from topicring.storage.file_system import (
     FileSystem,
     delete_tree,
     rename_durably,
+    truncate_after_failure,
     use_temporary_path,
 )
 from topicring.storage.records import decode_record, encode_record
@@ -23,6 +24,7 @@ class ValueStore:
     def __init__(self, file_system: FileSystem, directory: str) -> None:
         self._file_system = file_system
         self._directory = directory
+        self._reserve_path = f"{directory}/{RESERVE_NAME}"
 
     def read_value(self, name: str) -> bytes | None:
         path = self._get_path(name)
@@ -39,22 +41,22 @@ class ValueStore:
 
     def write_value_with_reserve(self, name: str, value: bytes) -> None:
         """A fence or a revocation must survive a restart even if it arrives on a full disk."""
-        reserve_path = f"{self._directory}/{RESERVE_NAME}"
         try:
             self.write_value(name, value)
         except OSError as error:
             if not is_out_of_space(error):
                 raise
-            delete_tree(self._file_system, reserve_path)
+            for suffix in ("", TEMPORARY_SUFFIX):
+                delete_tree(self._file_system, self._reserve_path + suffix)
             self.write_value(name, value)
         finally:
-            with contextlib.suppress(OSError):
-                if self._file_system.find_status(reserve_path) is None:
-                    self._replace_file(reserve_path, _RESERVE)
+            self._restore_reserve()
 
     def probe_space(self, byte_count: int) -> None:
+        """Raise unless `byte_count` bytes fit beside the reserve."""
+        self._restore_reserve()
         try:
-            self.write_value_with_reserve(_PROBE_NAME, bytes(byte_count))
+            self.write_value(_PROBE_NAME, bytes(byte_count))
         finally:
             self.delete_probe_files()
 
@@ -65,8 +67,26 @@ class ValueStore:
     def _get_path(self, name: str) -> str:
         return f"{self._directory}/{quote(name, safe='')}.value"
 
+    def _restore_reserve(self) -> None:
+        """If only a part fits, it stays under the temporary name, and serves the next value."""
+        file_system, partial_path = self._file_system, self._reserve_path + TEMPORARY_SUFFIX
+        with contextlib.suppress(OSError):
+            if file_system.find_status(self._reserve_path) is not None:
+                return
+            if status := file_system.find_status(partial_path):
+                handle = file_system.open_file(partial_path, is_writable=True)
+            else:
+                handle = file_system.create_file(partial_path)
+            offset = status.byte_count if status else 0
+            handle.write_at(offset, _RESERVE[offset:])
+            handle.sync()
+            rename_durably(file_system, partial_path, self._reserve_path)
+
     def _replace_file(self, path: str, data: bytes) -> None:
-        with use_temporary_path(self._file_system, path) as temporary_path:
+        with (
+            use_temporary_path(self._file_system, path) as temporary_path,
+            truncate_after_failure(self._file_system, temporary_path),
+        ):
             handle = self._file_system.create_file(temporary_path)
             handle.write_at(0, data)
             handle.sync()

@@ -143,3 +143,56 @@ async def test_values_are_stored_on_a_full_disk(disk, file_system, has_failed_pr
     for value in (b"a fence", b"a fence and a revocation"):
         await disk.write_value("example", value)
         assert await disk.read_value("example") == value
+
+
+def record_created_files(file_system, monkeypatch):
+    """An unlinked file keeps its blocks while an error's traceback refers to its descriptor."""
+    files, create_file = [], file_system.create_file
+
+    def create_recorded_file(path):
+        files.append((handle := create_file(path)).inode)
+        return handle
+
+    monkeypatch.setattr(file_system, "create_file", create_recorded_file)
+    return files
+
+
+@pytest.mark.parametrize("operation", ["probe", "value", "checkpoint", "create"])
+async def test_failed_write_leaves_no_bytes_in_an_unlinked_file(
+    disk, file_system, monkeypatch, operation
+):
+    hard_state, _, _ = await create_replica(disk)
+    await disk.write_value("example", b"old")
+    file_system.capacity_bytes = file_system.count_bytes() + MEBIBYTE
+    files = record_created_files(file_system, monkeypatch)
+    snapshot = build_snapshot(5, chunks=[data := random.Random(1).randbytes(2 * MEBIBYTE)])
+    operations = {
+        "probe": lambda: disk.probe_space(len(data)),
+        "value": lambda: disk.write_value("example", data),
+        "checkpoint": lambda: disk.save_snapshot(snapshot, keep_later_entries=True),
+        "create": lambda: disk.create(IDENTITY, hard_state, snapshot),
+    }
+    with pytest.raises(DiskFullError):
+        await operations[operation]()
+    unlinked_files = set(files) - {node for _, node in file_system.walk_nodes()}
+    assert {len(file.data) for file in unlinked_files} == {0}
+
+
+async def test_failed_probe_never_releases_the_reserve(disk, file_system):
+    await disk.write_value("example", b"old")
+    reserve = file_system.find_node("/reserve")
+    file_system.capacity_bytes = file_system.count_bytes()
+    with pytest.raises(DiskFullError):
+        await disk.probe_space(2 * MEBIBYTE)
+    assert file_system.find_node("/reserve") is reserve
+
+
+async def test_reserve_stores_each_larger_value_while_others_take_all_free_space(disk, file_system):
+    await disk.write_value("example", b"")
+    for byte_count in range(1000, 20_000, 1000):
+        file_system.capacity_bytes = file_system.count_bytes()
+        await disk.write_value("example", value := random.Random(1).randbytes(byte_count))
+        assert await disk.read_value("example") == value
+    file_system.capacity_bytes += 3 * MEBIBYTE
+    await disk.probe_space(2 * MEBIBYTE)
+    assert len(file_system.find_node("/reserve").data) == 128 << 10
