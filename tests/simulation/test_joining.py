@@ -70,6 +70,25 @@ def test_joiner_with_an_unreachable_address_exits(handle_attempt, timeout):
     run_script(add_unreachable_peer, [5], request_rate=1.0, convergence_timeout=200.0)
 
 
+@define_script_test(5, request_rate=1.0)
+async def test_joiner_that_only_its_leader_cannot_reach_joins_later(controller):
+    exchange, [group_id] = controller.exchange, controller.get_group_ids()
+    leader, node = controller.get_voters(group_id)[0], exchange.add_node()
+    connect, refused_addresses = SimulatedNetwork.connect, []
+
+    async def connect_or_refuse(network, address, *arguments):
+        if network.process is leader.process and address == node.address:
+            refused_addresses.append(address)
+            await refuse_connection()
+        await connect(network, address, *arguments)
+
+    with mock.patch.object(SimulatedNetwork, "connect", connect_or_refuse):
+        await asyncio.sleep(60.0)
+        assert len(refused_addresses) > 10 and node.replica is None
+    await exchange.wait_until(lambda: node.is_ready)
+    assert exchange.counters["fatal_exits"] == 0
+
+
 @pytest.mark.parametrize("slow_attempt", [0, 1], ids=["identification", "offer"])
 def test_founding_is_retried_after_a_timeout(slow_attempt):
     attempts = itertools.count()
@@ -125,6 +144,18 @@ async def test_upgraded_group_admits_no_peer_of_an_earlier_version(controller):
     request = JoinRequest(group_id, Member(1, peer, is_voter=False), verify_address=False)
     with pytest.raises(InvalidRequestError, match="upgrade topicring"):
         await leader.peer.membership.current.leader.reconfigurator.admit_member(request)
+
+
+@define_script_test(5)
+async def test_joiner_that_no_group_admits_for_its_version_exits(controller):
+    exchange = controller.exchange
+    node = exchange.add_node()
+    node.kill()
+    node.version -= 1
+    node.start()
+    async with asyncio.timeout(10):
+        await exchange.wait_until(lambda: exchange.counters["fatal_exits"])
+    node.decommission()
 
 
 def delay_member_changes(delay):

@@ -11,17 +11,27 @@ from functools import partial
 from topicring.balancing.balancer import choose_group
 from topicring.balancing.counts import is_surplus_worker
 from topicring.gossip.range_map import RangeMap
+from topicring.health.member_health import DIAL_BACK_TIMEOUT, PROBE_PEER_COUNT
 from topicring.membership.leadership.reconfigurator import ADDRESS_CHECK_TIMEOUT
 from topicring.membership.planning import run_planner
 from topicring.model.errors import InvalidRequestError, QuotaExceededError, TopicringError
-from topicring.model.ring import VOTER_COUNT, GroupId, Member, PeerInfo, RangeRecord, generate_id
-from topicring.protocol.membership_messages import JOIN_GROUP, JoinReply, JoinRequest
+from topicring.model.ring import (
+    VOTER_COUNT,
+    GroupId,
+    Member,
+    PeerInfo,
+    RangeRecord,
+    generate_id,
+    get_live_members,
+)
+from topicring.protocol.membership_messages import DIAL_BACK, JOIN_GROUP, JoinReply, JoinRequest
 from topicring.protocol.method import CallError
 from topicring.protocol.state_size import StateSize
 from topicring.raft.driver.machine import COPY_MARGIN_SHARE, MEMORY_MARGIN_BYTES
 from topicring.replica.context import ReplicaContext
 from topicring.replica.group_caller import GroupCaller
 from topicring.runtime.diagnostics import ActiveWarning, format_bytes
+from topicring.runtime.tasks import gather_results
 from topicring.storage.disk import Identity
 from topicring.transport.hello import DuplicateNameError, describe_duplicate
 
@@ -36,7 +46,6 @@ DUPLICATE_CHECK_TIMEOUT = 1.0
 MAX_AVOIDED_GROUPS = 4
 RECORD_POLL_COUNT = 15
 RECORD_POLL_INTERVAL = 0.1
-# One leader that cannot connect back may be at fault itself.
 MAX_ADDRESS_FAILURES = 3
 # A check times out behind a firewall, but also on an overloaded host. Only the firewall makes
 # every attempt end that way, for the two minutes that this many take.
@@ -112,7 +121,8 @@ class Joiner:
         except InvalidRequestError as error:
             logger.warning("could not join group %x: %s", record.group_id, error)
             self.refusal = str(error)
-            self._record_address_failure(error, context.runtime.get_time() - started_at)
+            duration = context.runtime.get_time() - started_at
+            await self._handle_address_failure(record, error, duration)
             return None
         except QuotaExceededError as error:
             if self.refusal != str(error):
@@ -196,13 +206,40 @@ class Joiner:
             await asyncio.sleep(RECORD_POLL_INTERVAL)
         return None
 
-    def _record_address_failure(self, error: InvalidRequestError, duration: float) -> None:
+    async def _handle_address_failure(
+        self, record: RangeRecord, error: InvalidRequestError, duration: float
+    ) -> None:
         if duration < ADDRESS_CHECK_TIMEOUT / 2:
             self._address_failure_count += 1
         else:
             self._address_timeout_count += 1
         if (
-            self._address_failure_count >= MAX_ADDRESS_FAILURES
-            or self._address_timeout_count >= MAX_CONSECUTIVE_ADDRESS_TIMEOUTS
+            self._address_failure_count < MAX_ADDRESS_FAILURES
+            and self._address_timeout_count < MAX_CONSECUTIVE_ADDRESS_TIMEOUTS
         ):
+            return
+        if record.protocol_version > self._context.endpoint.local.version:
+            self._on_fatal_error(error)  # It is no failure of the address.
+            return
+        # All refusals may be those of one leader, whose own links are at fault.
+        results = await self._request_dial_backs(record)
+        if True in results:
+            self._address_failure_count = self._address_timeout_count = 0
+            self._avoided_ids.append(record.group_id)
+        elif False in results:
             self._on_fatal_error(error)
+
+    async def _request_dial_backs(self, record: RangeRecord) -> list[bool | None]:
+        """Return whether some members can connect to this peer. None means that one cannot tell."""
+        endpoint = self._context.endpoint
+
+        async def request_dial_back(peer: PeerInfo) -> bool | None:
+            with contextlib.suppress(TopicringError):
+                return await endpoint.call(peer, DIAL_BACK, None, DIAL_BACK_TIMEOUT)
+            return None
+
+        members = get_live_members(record) or record.members
+        peers = [member.peer for member in members if member.peer.name != endpoint.local.name]
+        # A peer of this host also reaches a loopback or firewalled address.
+        peers = [peer for peer in peers if peer.host != endpoint.local.host] or peers
+        return await gather_results(*map(request_dial_back, peers[:PROBE_PEER_COUNT]))
