@@ -5,5 +5,5 @@
   This was inferred from the code, because the peer's log was not kept. Another model confirmed it on 3 real peers with the period cut to 20 ms:
   without the retry, 10 of 12 commands failed with that message, and with it none of 12.
 - **Fix.** The command repeats an offer of roots or revocations once, within the same timeout. Both are idempotent.
-- **Limit.** In another such run with the retry, the next `replace-root` lost one peer's connection, probably while installing its certificate, which is not repeated. It named the peer and exited with 1.
+- **The other calls.** In another such run, the next `replace-root` lost one peer's connection and exited with 1. Installing a certificate, fetching the map and listing the institutions are idempotent too, and are now repeated. `test_renewal_survives_a_connection_that_closes_during_each_kind_of_call` closes the link during each.
 - **Test.** `test_finish_survives_the_connection_that_its_retirement_closes` closes the link during each call. It gave the same message before the fix.

@@ -26,6 +26,8 @@ from topicring.cli.main import main
 from topicring.cli.trust_session import TrustSession
 from topicring.model.errors import InvalidRequestError, QuotaExceededError, TopicringError
 from topicring.model.manifest import Manifest
+from topicring.protocol.gossip_messages import FETCH
+from topicring.server.renewals import INSTALL_CERTIFICATE, OFFER_INSTITUTIONS
 from topicring.server.revocations import OFFER_REVOCATIONS
 from topicring.transport.endpoint import Endpoint
 from topicring.trust import admission, replacement
@@ -318,6 +320,57 @@ def test_unsaved_renewal_fails_until_it_is_saved():
         path.rmdir()
         run_command(directory, first, "renew")
         assert path.is_file()
+
+
+def test_renew_tries_the_next_via_if_a_peer_cannot_store_values():
+    with LocalCluster(peers=3) as cluster:
+        directory, (first, second, _) = cluster.exchange_dir, cluster.peers
+        path = Path(first.data_dir) / "gossip-v2.value"
+
+        def replace_with_directory():
+            with contextlib.suppress(FileExistsError):  # The peer has written it again.
+                path.unlink()
+                path.mkdir()  # Unlike a file mode, this also stops root.
+            return path.is_dir()
+
+        wait_until(replace_with_directory)
+        output = run_command(directory, first, "renew", "--all", expected_exit_code=1)
+        assert f"peer {first.name} cannot write" in output
+        output = run_command(directory, second, "renew", "--all", "--via", first.address)
+        assert "Renewed 3 of 3" in output
+
+
+def test_renewal_survives_a_connection_that_closes_during_each_kind_of_call(monkeypatch):
+    call, method_numbers = Endpoint.call, set()
+    methods = FETCH, OFFER_INSTITUTIONS, INSTALL_CERTIFICATE
+
+    def close_during_call(endpoint, peer, method, *arguments):
+        reply = call(endpoint, peer, method, *arguments)
+        link = endpoint.get_link(peer.name)
+        if link and method in methods and method.number not in method_numbers:
+            method_numbers.add(method.number)
+            link.close("the connection closed")
+        return reply
+
+    with LocalCluster(peers=3) as cluster:
+        monkeypatch.setattr(Endpoint, "call", close_during_call)
+        assert "Renewed 3 of 3" in run_command(
+            cluster.exchange_dir, cluster.peers[0], "replace-root"
+        )
+        assert len(method_numbers) == len(methods)
+
+
+def test_gateway_without_a_link_is_named_as_such(monkeypatch):
+    exchange_roots = TrustSession.exchange_roots
+
+    async def report_gateway(session, peer):
+        gateway = replace(session.peer, name="gateway", address="", is_gateway=True)
+        return replace(await exchange_roots(session, peer), gateways=[gateway])
+
+    with LocalCluster(peers=3) as cluster:
+        monkeypatch.setattr(TrustSession, "exchange_roots", report_gateway)
+        output = run_command(cluster.exchange_dir, cluster.peers[0], "renew", expected_exit_code=1)
+        assert "no link reaches the gateway gateway" in output
 
 
 def test_root_of_release_0_3_is_not_replaced_while_a_peer_is_stopped(monkeypatch):

@@ -84,7 +84,7 @@ class TrustSession:
     async def _send_offer(
         self, peer: PeerInfo, method: Method[Request, Reply], offer: Request
     ) -> Reply:
-        """A retirement makes each peer close all its connections once. An offer is idempotent."""
+        """A retirement makes each peer close its connections once. `method` is idempotent."""
         deadline = time.monotonic() + _CALL_TIMEOUT
         try:
             return await self._endpoint.call(peer, method, offer, _CALL_TIMEOUT)
@@ -109,6 +109,14 @@ class TrustSession:
             with suppress(UnauthenticatedError):  # The peer has it from before a retirement.
                 lists.append(verify_revocations(signed_list, roots, is_closed=is_closed))
         return unite_lists(lists)
+
+    async def can_store_values(self) -> bool:
+        """The peer replies to an offer of revocations only after a write to its disk."""
+        try:
+            await self._send_offer(self.peer, OFFER_REVOCATIONS, [])
+        except (UnavailableError, CallError):
+            return False
+        return True
 
     async def exchange_revocations(self) -> RevocationList:
         """Deliver the directory's list, and return all revocations that the peer enforces."""
@@ -151,7 +159,7 @@ class TrustSession:
 
     async def fetch_records(self) -> None:
         request = FetchRequest([], [KEY_SPACE])
-        self.records = await self._endpoint.call(self.peer, FETCH, request, _CALL_TIMEOUT)
+        self.records = await self._send_offer(self.peer, FETCH, request)
 
     async def confirm_leader(self) -> None:
         """Raise unless a leader confirms, within the time of an election, that the ring is live."""
@@ -324,8 +332,7 @@ class TrustSession:
 
     async def _exchange_institutions(self) -> list[str]:
         """Move institutions to the new root. Return those that are not moved."""
-        endpoint, peer = self._endpoint, self.peer
-        held_pems = await endpoint.call(peer, OFFER_INSTITUTIONS, [], _CALL_TIMEOUT)
+        held_pems = await self._send_offer(self.peer, OFFER_INSTITUTIONS, [])
         if offers := self._renewer.list_institution_offers(held_pems):
             held_pems = await self._offer_institutions(offers)
         return sorted(self._renewer.list_outdated_institutions(held_pems))
@@ -347,7 +354,7 @@ class TrustSession:
         else:
             raise UnavailableError("the link closed")
         if chain := self._renewer.renew_chain(name, institution, state.certificate, is_forced):
-            await self._endpoint.call(peer, INSTALL_CERTIFICATE, chain, _CALL_TIMEOUT)
+            await self._send_offer(peer, INSTALL_CERTIFICATE, chain)
         return chain is not None
 
     def _verify_relayed_chain(self, name: str, chain: str) -> str:
@@ -394,12 +401,14 @@ async def _visit_peers(
 async def open_session(
     authority: Authority, addresses: Sequence[str], allows_unconfirmed: bool
 ) -> AsyncIterator[TrustSession]:
-    """Use the first of `addresses` whose peer knows the whole ring, or else any that answers.
+    """Use the first of `addresses` whose peer knows the whole ring and can write to its disk.
 
+    If there is none, use any that answers: it still enforces and spreads what it cannot store.
     Unless `allows_unconfirmed`, only a peer that a leader confirms counts.
     """
     async with open_endpoint(authority.issue_command_credentials(), _SESSION_TIMEOUT) as endpoint:
-        failures, sessions = [], []
+        failures: list[str] = []
+        sessions: list[tuple[bool, TrustSession]] = []
         for address in addresses:
             try:
                 session = await connect_session(authority, endpoint, address)
@@ -408,13 +417,14 @@ async def open_session(
             except (UnavailableError, CallError) as error:
                 failures.append(str(error))
                 continue
-            if session.find_map_problem() is None:
-                sessions = [session]
+            can_store = len(addresses) == 1 or await session.can_store_values()
+            if can_store and session.find_map_problem() is None:
+                sessions = [(can_store, session)]
                 break
-            sessions.append(session)
+            sessions.append((can_store, session))
         if not sessions:
             raise UnavailableError("; ".join(failures))
-        session = max(sessions, key=lambda session: len(session.records))
+        _, session = max(sessions, key=lambda pair: (pair[0], len(pair[1].records)))
         session.other_addresses = [other for other in addresses if other != session.peer.address]
         session.record_ring()
         yield session

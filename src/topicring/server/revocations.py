@@ -6,7 +6,7 @@ import time
 import msgspec
 
 from topicring.gossip.gossip import Gossip
-from topicring.model.errors import UnauthenticatedError
+from topicring.model.errors import UnauthenticatedError, UnavailableError
 from topicring.protocol.method import Method, Sender
 from topicring.transport.endpoint import Endpoint
 from topicring.trust.revocation import RevocationList, RevocationSet, unite_lists
@@ -57,7 +57,10 @@ class RevocationEnforcer:
     async def _handle_offer(self, signed_lists: list[bytes], sender: Sender) -> list[bytes]:
         enforced_lists = self._merge_lists(signed_lists)
         self._gossip.share_set(SET_NAME, enforced_lists)
-        await self._gossip.flush_state()
+        try:
+            await self._gossip.flush_state()
+        except UnavailableError as error:
+            raise UnavailableError(f"peer {self._endpoint.local.name} {error}") from error
         return enforced_lists
 
     def _merge_lists(self, signed_lists: list[bytes]) -> list[bytes]:

@@ -195,6 +195,8 @@ class Negotiator:
         except InvalidCertificateError as error:
             raise IncompatiblePeerError(f"{name or 'the peer'} at {address}: {error}") from error
         except OSError as error:
+            if name and not address:
+                raise NotSentError(f"no link reaches the gateway {name}") from error
             reason = str(error) or f"no answer within {timeout:g} s"
             raise NotSentError(f"cannot connect to {address}: {reason}") from error
         finally:
