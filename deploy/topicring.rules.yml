@@ -29,8 +29,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches no other peer. Run `topicring doctor`."
 
+      # disk_failed ends at each retry that succeeds, so repeated failures count as one.
       - alert: TopicringPeerFault
-        expr: topicring_fault{cause!~"slow_uplink|cpu_starved|logging|retired_key|disputed_range"} == 1
+        expr: >-
+          topicring_fault{cause!~"slow_uplink|cpu_starved|logging|retired_key|disputed_range|disk_failed"} == 1
+          or max_over_time(topicring_fault{cause="disk_failed"}[3m]) == 1
         for: 5m
         labels:
           severity: critical

@@ -30,6 +30,18 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 60m, exp_samples: []}
 
+  - name: a disk that fails every 2 minutes raises an alert, and one failure does not
+    interval: 30s
+    input_series:
+      - series: 'topicring_fault{instance="a", cause="disk_failed"}'
+        values: 1 stale _ _ 1 stale _ _ 1 stale _ _ 1 stale _ _ 1 stale
+      - {series: 'topicring_fault{instance="b", cause="disk_failed"}', values: 1 1 stale}
+    promql_expr_test:
+      - expr: max by (alertname, instance) (max_over_time(ALERTS{alertstate="firing"}[1h]))
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TopicringPeerFault", instance="a"}', value: 1}
+
   - name: each lasting fault of a peer raises its own alert
     interval: 1m
     input_series:
