@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import urllib.request
 from pathlib import Path
@@ -96,6 +97,48 @@ def test_workers_end_with_their_supervisor_which_reports_a_common_error(host):
     assert host.log_path.read_text().splitlines()[-1].startswith("Error: ")
     host.start("--workers", "3")
     host.wait_for_workers()
+
+
+def test_commands_reach_the_host_while_its_first_worker_cannot_start(host):
+    directory = Path(host.peer.data_dir)
+    path, saved_path = directory / "renewal.json", directory / "renewal.saved"
+    pid = host.wait_for_workers()[0]["pid"]
+    with contextlib.suppress(FileNotFoundError):
+        path.rename(saved_path)
+    path.mkdir()  # Unlike a file mode, this also stops root.
+    os.kill(pid, signal.SIGKILL)
+
+    def has_failed_start():
+        reasons = (fetch_status(host.peer) or {}).get("stopped_workers", {})
+        return "renewal.json" in reasons.get(NAMES[0], "")
+
+    wait_until(has_failed_start)
+    findings = json.loads(run_command("doctor", "--data-dir", directory, "--json").stdout)
+    assert {finding["check"]: finding["outcome"] for finding in findings}[NAMES[0]] == "failed"
+    for arguments in (["stop", "--timeout", 1], ["leave"]):
+        result = run_command(*arguments, "--data-dir", directory)
+        assert result.returncode == 1 and "renewal.json" in result.stderr, result.stderr
+    assert "no peer" not in run_command("recover", "--dry-run", "--data-dir", directory).stderr
+    host.stop()
+    path.rmdir()
+    with contextlib.suppress(FileNotFoundError):
+        saved_path.rename(path)
+    host.start("--workers", "3")
+    host.wait_for_workers()
+
+
+def test_warning_names_a_quarantined_copy_below_the_hosts_directory(host):
+    log_path = Path(host.peer.data_dir) / "workers" / "2" / "quarantine-1" / "log"
+    host.stop()
+    log_path.mkdir(parents=True)  # Every read fails.
+    host.start("--workers", "3")
+
+    def list_warnings():
+        warnings = host.wait_for_workers()[1].get("warnings", [])
+        return [warning for warning in warnings if "quarantine-1" in warning]
+
+    assert wait_until(list_warnings)[0].startswith("workers/2/quarantine-1 in the data directory")
+    shutil.rmtree(log_path.parent)
 
 
 def test_revocation_covers_every_worker(host):

@@ -339,9 +339,14 @@ async def load_quarantined_copy(context: ReplicaContext, name: str) -> StoredRep
         return await context.disk.load_quarantined(name, verify_segments)
     except DiskFailedError as error:
         raise DiskFailedError(
-            f"peer {context.endpoint.local.name} cannot read {name} in its data directory "
-            f"({error}); repair it, or move it elsewhere to give up that copy"
+            f"peer {context.endpoint.local.name} cannot read {format_paths(context, name)} in its "
+            f"data directory ({error}); repair it, or move it elsewhere to give up that copy"
         ) from error
+
+
+def format_paths(context: ReplicaContext, *names: str) -> str:
+    """Each worker of a host may have a quarantined copy of the same name."""
+    return ", ".join(f"{context.disk.path_prefix}{name}" for name in names)
 
 
 async def load_quarantined_log(context: ReplicaContext, name: str) -> StoredReplica:

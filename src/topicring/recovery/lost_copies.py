@@ -12,7 +12,12 @@ from topicring.fencing.fence import Fence
 from topicring.gossip.gossip import Gossip
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.errors import TopicringError, UnavailableError
-from topicring.recovery.copies import CopyReader, load_quarantined_copy, load_quarantined_log
+from topicring.recovery.copies import (
+    CopyReader,
+    format_paths,
+    load_quarantined_copy,
+    load_quarantined_log,
+)
 from topicring.recovery.divergence import check_divergence
 from topicring.recovery.quarantine import (
     UnreadableLog,
@@ -81,8 +86,9 @@ class LostCopyMonitor:
             if self._notices or not self._unowned_names:
                 break
             if get_time() > deadline:
+                paths = format_paths(self._context, *self._unowned_names)
                 raise UnavailableError(
-                    f"{', '.join(self._unowned_names)} in the data directory may be needed for a "
+                    f"{paths} in the data directory may be needed for a "
                     "recovery, because some of its keys have no owner that answers; wait for that "
                     "range, run `topicring recover`, or move the copy elsewhere"
                 )
@@ -121,12 +127,13 @@ class LostCopyMonitor:
             return
         notices, unowned_names, is_final = [], [], True
         for name, holder in self._holders.items():
+            path = format_paths(self._context, name)
             if isinstance(holder, UnreadableLog):
                 origins = self._membership.quarantine.origins
                 if holder.may_have_lost_writes(fences, origins, self._gossip.range_map):
                     is_final = False  # The range map may still lack its group.
                     notices.append(
-                        f"{name} in the data directory may have acknowledged writes that the ring "
+                        f"{path} in the data directory may have acknowledged writes that the ring "
                         f"lacks, and its log is unreadable ({holder.reason}). Repair it and "
                         "restart the peer, or move it elsewhere"
                     )
@@ -149,7 +156,7 @@ class LostCopyMonitor:
                 damage = self._damages[name]
                 repair_step = f"repair it ({damage}), and " if damage else ""
                 notices.append(
-                    f"{name} in the data directory has writes to {lost} that the ring lacks, and "
+                    f"{path} in the data directory has writes to {lost} that the ring lacks, and "
                     f"they may have been acknowledged. To revert to that copy, {repair_step}run "
                     f"`topicring recover --restore {holder.group_id:016x}`; otherwise move it "
                     "elsewhere"

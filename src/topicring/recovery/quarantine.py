@@ -18,6 +18,7 @@ from topicring.model.errors import TopicringError
 from topicring.model.ring import COPY_COUNT, GroupId, RangeRecord
 from topicring.recovery.copies import (
     describe_stored_copy,
+    format_paths,
     list_commands,
     load_quarantined_log,
     summarize_state,
@@ -83,8 +84,8 @@ class QuarantineCleaner:
         if not (self._copies and self._lacks_space()):
             return None
         return (
-            f"{', '.join(self._copies)} in the data directory may hold writes that too few "
-            "other peers have; to free the space, move it elsewhere"
+            f"{format_paths(self._context, *self._copies)} in the data directory may hold writes "
+            "that too few other peers have; to free the space, move it elsewhere"
         )
 
     async def run(self) -> None:

@@ -28,6 +28,7 @@ from topicring.model.errors import (
 )
 from topicring.runtime.files import is_out_of_space, path_exists, write_private_file
 from topicring.runtime.tasks import TaskSet
+from topicring.server.supervisor.directories import get_worker_directory, list_existing_workers
 from topicring.storage.errors import DiskFailedError
 
 logger = logging.getLogger(__name__)
@@ -162,12 +163,9 @@ def send_command(data_directory: Path, command: str, timeout: float, **arguments
     """
     with socket.socket(socket.AF_UNIX) as connection:
         connection.settimeout(timeout)
-        try:
-            connection.connect(_read_address(data_directory))
-        except (FileNotFoundError, ConnectionRefusedError):
-            raise UnavailableError(f"no peer is running on {data_directory}") from None
+        directory = _connect_to_any_worker(connection, data_directory)
         # Anyone can bind a stopped peer's abstract name, so check the other side too.
-        owner = (data_directory / _NAME_FILE).stat().st_uid
+        owner = (directory / _NAME_FILE).stat().st_uid
         _check_access(_get_remote_user(connection), owner)
         data = bytearray()
         try:
@@ -199,6 +197,16 @@ async def call_command(address: bytes, command: str, **arguments: Any) -> Any:
             return _decode_result(command, await reader.readuntil())
     except (OSError, asyncio.IncompleteReadError) as error:
         raise UnavailableError(f"a worker exited before it answered {command!r}") from error
+
+
+def _connect_to_any_worker(connection: socket.socket, data_directory: Path) -> Path:
+    """Return the directory of the first worker that accepts. Each answers for its whole host."""
+    for number in list_existing_workers(data_directory):
+        directory = get_worker_directory(data_directory, number)
+        with suppress(FileNotFoundError, ConnectionRefusedError):
+            connection.connect(_read_address(directory))
+            return directory
+    raise UnavailableError(f"no peer is running on {data_directory}")
 
 
 def _decode_result(command: str, data: bytes | bytearray) -> Any:

@@ -276,6 +276,7 @@ class _PeerProcess:
             worker_tasks = TaskSet()
             cleanup.push_async_callback(worker_tasks.close)
             worker_tasks.spawn(worker.report_state(peer, control_server.address, apply_limits))
+            worker_tasks.spawn(worker.follow_disk_capacity(runtime))
             if worker.is_retiring:
                 worker_tasks.spawn(worker.retire(lambda: self._leave_exchange(peer, disk)))
         logger.info(
@@ -293,7 +294,10 @@ class _PeerProcess:
         path = watermark.get_watermark_path(
             settings.runtime_directory, credentials.manifest.exchange_id, self._name
         )
-        return SystemDisk(settings.data_directory, path, settings.max_disk_bytes)
+        disk = SystemDisk(settings.data_directory, path, settings.max_disk_bytes)
+        if (worker := self._worker) and worker.number > 1:
+            disk.path_prefix = f"{settings.data_directory.relative_to(worker.host_directory)}/"
+        return disk
 
     def _create_endpoint(self, network: TlsNetwork) -> Endpoint:
         manifest = self._credentials.manifest

@@ -54,6 +54,7 @@ class WatermarkStore(Protocol):
 
 class DataDirectory:
     watermark_path: str | None = None
+    path_prefix = ""
 
     def __init__(
         self,

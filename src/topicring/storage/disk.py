@@ -99,6 +99,7 @@ class Disk(Protocol):
     """
 
     watermark_path: str | None
+    path_prefix: str  # Makes a name in this directory relative to `--data-dir`, for messages.
     # Whether the host has resumed from a memory snapshot since the last `load`. That voids the
     # watermark, as a reboot does. None if the hypervisor does not tell.
     has_vm_resumed: Callable[[], bool] | None

@@ -27,8 +27,11 @@ class Limits(NamedTuple):
 
 def measure_host_limits(settings: ProcessSettings) -> Limits:
     create_directory(settings.data_directory)
-    disk_bytes = measure_disk_capacity(settings, settings.data_directory / WORKERS_DIRECTORY)
-    return Limits(measure_total_memory(settings.max_memory_bytes), disk_bytes)
+    return Limits(measure_total_memory(settings.max_memory_bytes), measure_host_disk(settings))
+
+
+def measure_host_disk(settings: ProcessSettings) -> int:
+    return measure_disk_capacity(settings, settings.data_directory / WORKERS_DIRECTORY)
 
 
 def choose_worker_count(settings: ProcessSettings) -> int:

@@ -67,6 +67,7 @@ class WorkerTable(ctypes.Structure):
         ("can_add_workers", ctypes.c_bool),  # The first worker sets this and the next.
         ("is_host_leaving", ctypes.c_bool),
         ("share_count", ctypes.c_int),  # Into how many parts the host's limits are divided now.
+        ("disk_bytes", ctypes.c_int64),  # The largest capacity that a worker has measured.
         ("_slots", WorkerSlot * MAX_WORKER_COUNT),
     )
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import dataclasses
+import functools
 import logging
+import sys
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -16,12 +18,13 @@ from topicring.model.ring import PeerInfo
 from topicring.model.worker_names import build_worker_name
 from topicring.protocol.state_size import StateSize
 from topicring.runtime.diagnostics import ActiveWarning, format_bytes
+from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import gather_results
 from topicring.server.control import call_command
 from topicring.server.peer import Peer
 from topicring.server.settings import ProcessSettings, is_wildcard_host
 from topicring.server.supervisor import directories
-from topicring.server.supervisor.resources import Limits
+from topicring.server.supervisor.resources import Limits, measure_host_disk
 from topicring.server.supervisor.table import (
     HEARTBEAT_PERIOD,
     START_TIMEOUT,
@@ -33,6 +36,7 @@ from topicring.transport.shared_port import PassedListener
 
 logger = logging.getLogger(__name__)
 
+DISK_CHECK_PERIOD = 5.0
 _CALL_TIMEOUT = 2.0
 _RETIREMENT_RETRY_DELAY = 5.0
 _TRANSITION_REASON = "is starting or stopping"  # The only one that is no fault.
@@ -62,10 +66,11 @@ class Worker:
         self.slot = table.get_slot(number)
         self._credential_name = credential_name
         self._worker_count = worker_count
+        self._host_settings = host_settings
         self._host_limits = host_limits
         self._table = table
         self._warning = ActiveWarning(logger)
-        share = host_limits.divide(worker_count)
+        share = self._get_host_limits().divide(worker_count)
         seeds = host_settings.seeds
         if number > 1 and not host_settings.is_gateway:  # A founder may have no --join.
             seeds += (_get_local_address(host_settings.peer_listen_address),)
@@ -84,12 +89,12 @@ class Worker:
 
     def get_limits(self) -> Limits:
         """Until new workers start, the existing ones keep their larger shares."""
-        return self._host_limits.divide(self._table.share_count)
+        return self._get_host_limits().divide(self._table.share_count)
 
     def get_warning(self) -> str | None:
         """Return what is wrong with the host's workers. The first one that serves reports it."""
-        slots, reasons = self._table.get_used_slots(), self._find_unavailable_workers()
-        if any(number < self.number and number not in reasons for number in slots):
+        reasons = self._find_unavailable_workers()
+        if not self._is_first_serving():
             return self._warning.message
         failures = [
             f"worker {self._get_name(number)} {reason}"
@@ -115,6 +120,16 @@ class Worker:
         finally:
             self.slot.state = WorkerState.STOPPING
 
+    async def follow_disk_capacity(self, runtime: Runtime) -> None:
+        """Raise the shares when space is freed. A worker gives up its copy at a lower share."""
+        while True:
+            if self._is_first_serving():
+                measure = functools.partial(measure_host_disk, self._host_settings)
+                disk_bytes = await runtime.run_disk_read(measure)
+                if disk_bytes != sys.maxsize:  # The result for a volume that cannot be measured.
+                    self._table.disk_bytes = max(self._table.disk_bytes, disk_bytes)
+            await asyncio.sleep(DISK_CHECK_PERIOD)
+
     async def retire(self, leave: Callable[[], Awaitable[None]]) -> None:
         """Leave for good, because `--workers` is now below this worker's number."""
         while True:
@@ -137,6 +152,7 @@ class Worker:
         """The first worker leaves last, so that after a refusal the others can join again."""
         if self.number > 1:
             if not self._table.is_host_leaving:
+                self._check_workers_can_leave()  # This one gets the command if the first is down.
                 raise InvalidRequestError(
                     f"{self.name} is a worker: lower --workers to remove it, or pass --data-dir "
                     f"{self.host_directory} to remove all"
@@ -145,8 +161,7 @@ class Worker:
             return
         if self._table.is_host_leaving:
             raise UnavailableError("another leave command is in progress")
-        for number, reason in self._find_unavailable_workers().items():
-            raise UnavailableError(f"worker {self._get_name(number)} {reason}, so it cannot leave")
+        self._check_workers_can_leave()
         self._table.is_host_leaving = True
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -178,12 +193,24 @@ class Worker:
         results = await gather_results(*map(call_worker, numbers))
         return dict(zip(map(self._get_name, numbers), results, strict=True))
 
+    def _check_workers_can_leave(self) -> None:
+        for number, reason in self._find_unavailable_workers().items():
+            raise UnavailableError(f"worker {self._get_name(number)} {reason}, so it cannot leave")
+
     async def _remove_worker(self, number: int) -> None:
         slot = self._table.get_slot(number)
         if number <= self._worker_count:  # Otherwise it is leaving already.
             await call_command(slot.control_address, "leave")
         while slot.state != WorkerState.UNUSED:
             await asyncio.sleep(HEARTBEAT_PERIOD / 10)
+
+    def _get_host_limits(self) -> Limits:
+        memory_bytes, disk_bytes = self._host_limits
+        return Limits(memory_bytes, max(disk_bytes, self._table.disk_bytes))
+
+    def _is_first_serving(self) -> bool:
+        slots, reasons = self._table.get_used_slots(), self._find_unavailable_workers()
+        return not any(number < self.number and number not in reasons for number in slots)
 
     def _get_name(self, number: int) -> str:
         return build_worker_name(self._credential_name, number)
