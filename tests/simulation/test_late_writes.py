@@ -9,6 +9,7 @@ import pytest
 from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.script import define_script_test, run_script
 from topicring.coordinator.source_deletion import SourceSelector
+from topicring.coordinator.write_clock import WriteClock
 from topicring.coordinator.writes import SupersededError
 from topicring.model.batch import build_batch
 from topicring.model.errors import (
@@ -268,13 +269,37 @@ def test_restored_entry_peer_starts_no_write_whose_key_is_ahead_by_the_snapshots
     resume_entry_peer(15.0, is_wall_clock_corrected, is_by_source, key_lead=15.0)
 
 
-@mark_open_bug("10.81: a peer without a group has only the key's time", match="the old deletion")
-def test_restored_gateway_starts_no_write_whose_key_is_ahead_by_the_snapshots_age():
+@pytest.mark.parametrize("is_by_source", [False, True])
+def test_restored_entry_peer_starts_no_write_although_its_clock_is_as_fast_as_the_key(is_by_source):
+    resume_entry_peer(15.0, False, is_by_source, key_lead=15.0, clock_lead=15.0)
+
+
+@pytest.mark.parametrize("is_by_source", [False, True])
+def test_restored_entry_peer_starts_no_write_although_it_has_reloaded_its_replica(is_by_source):
+    resume_entry_peer(60.0, True, is_by_source, key_lead=15.0, outage_duration=4.0)
+
+
+@pytest.mark.parametrize("clock_lead", [0.0, 15.0])
+def test_restored_gateway_starts_no_write_whose_key_is_ahead_by_the_snapshots_age(clock_lead):
     with mock.patch.object(ReplicaService, "get_voter_offset", return_value=math.inf):
-        resume_entry_peer(15.0, is_wall_clock_corrected=False, is_by_source=False, key_lead=15.0)
+        resume_entry_peer(15.0, False, False, key_lead=15.0, clock_lead=clock_lead)
 
 
-def resume_entry_peer(timeout, is_wall_clock_corrected, is_by_source, key_lead=0.0):
+@mark_open_bug("10.81: it has only the key's time until a leader replies", match="the old deletion")
+def test_restored_gateway_starts_no_such_write_although_it_is_its_first():
+    with mock.patch.object(ReplicaService, "get_voter_offset", return_value=math.inf):
+        resume_entry_peer(15.0, False, False, key_lead=15.0, is_first_write=True)
+
+
+def resume_entry_peer(
+    timeout,
+    is_wall_clock_corrected,
+    is_by_source,
+    key_lead=0.0,
+    clock_lead=0.0,
+    outage_duration=0.0,
+    is_first_write=False,
+):
     """Stopped clocks leave its memory as a snapshot does, whose later answers are forgotten."""
 
     async def script(controller):
@@ -282,10 +307,16 @@ def resume_entry_peer(timeout, is_wall_clock_corrected, is_by_source, key_lead=0
         node = writer.node
         others = [other for other in controller.exchange.nodes.values() if other is not node]
         coordinator = node.peer.coordinator
+        if clock_lead:
+            node.host.wall_clock_error = clock_lead
+            await asyncio.sleep(5)
+        await writer.delete_key()
         writer.key = controller.get_key(controller.get_interval(controller.get_group_ids()[0]))
         selector = SourceSelector(*controller.client.origins[writer.key])
         with controller.partition_nodes([node], others):
             await asyncio.sleep(0.5 if is_by_source else 10)
+            if is_first_write:
+                coordinator._context.write_clock = WriteClock(node.peer.runtime)
             writer.renew_request_id(key_lead)
             request_id = add_request_scope(writer.request_id, selector.publisher)
             deletion = asyncio.ensure_future(
@@ -296,8 +327,12 @@ def resume_entry_peer(timeout, is_wall_clock_corrected, is_by_source, key_lead=0
             await asyncio.sleep(0.01)
             node.host.pause(stop_clock=True, stop_wall_clock=not is_wall_clock_corrected)
             await asyncio.sleep(15.5)
-        assert not deletion.done()
-        node.host.resume()
+            assert not deletion.done()
+            if outage_duration:
+                node.host.resume()
+                await asyncio.sleep(outage_duration)
+        if not outage_duration:
+            node.host.resume()
         [result] = await asyncio.gather(deletion, return_exceptions=True)
         assert is_by_source or isinstance(result, OutcomeUnknownError), "the old deletion ran"
         await asyncio.sleep(5)

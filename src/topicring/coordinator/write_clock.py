@@ -4,10 +4,12 @@ A peer that resumes from a memory snapshot still holds the requests of that mome
 have answered since. Its monotonic clock shows no gap. Only its wall clock, once corrected, or a
 leader's does: it seems to jump forward. That cannot be told from a wrong clock. So a request that
 arrived before a jump goes on only while the leader's clock finds its idempotency key recent. A key
-from a fast clock looks too recent, so a member also uses its voters' time at the request's arrival.
+from a fast clock looks too recent, so the peer also uses other peers' time at the request's
+arrival: its voters', or without those the last leader's that has replied.
 """
 
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -23,6 +25,7 @@ MAX_KEY_LEAD = 5.0  # A key from a clock that is further ahead says nothing abou
 # A request that was still in its socket seems to arrive just after the jump.
 ARRIVAL_MARGIN = 0.1
 MAX_GROUP_COUNT = 4096
+MAX_RISE_COUNT = 64  # One restore causes a few.
 
 
 @dataclass(slots=True)
@@ -45,9 +48,10 @@ class WriteClock:
         self._read_time = runtime.get_time()
         self._wall_offset = runtime.get_wall_time() - self._read_time
         self._jump_time = -math.inf
-        # At the last reading, and before its last rise. A restore raises it, or makes it unknown.
-        self._voter_offset = self._earlier_voter_offset = math.inf
-        self._voter_jump_time = -math.inf
+        # From the monotonic clock to other peers' wall time, and the own clock's lead over that.
+        self._witness_offset, self._witness_lead = math.inf, 0.0
+        self._latest_offset = math.inf  # From the monotonic clock to the latest correct wall time.
+        self._rises: deque[tuple[float, float]] = deque(maxlen=MAX_RISE_COUNT)  # Time, old offset.
         self._groups: dict[GroupId, _GroupClock] = {}  # Those that have disagreed, oldest first.
 
     def read_wall_time(self) -> float:
@@ -59,16 +63,20 @@ class WriteClock:
         jump_time = min(now, self._read_time + MAX_UNNOTICED_STEP)
         if wall_time - now > self._wall_offset + MAX_UNNOTICED_STEP:
             self._jump_time = jump_time
-        voter_offset = max(self.get_voter_offset(), own_time - now)  # Either may be slow.
-        if voter_offset > self._voter_offset + MAX_UNNOTICED_STEP:
-            self._voter_jump_time, self._earlier_voter_offset = jump_time, self._voter_offset
-        self._read_time, self._wall_offset, self._voter_offset = now, wall_time - now, voter_offset
+        if (voter_offset := self.get_voter_offset()) < math.inf:
+            self._witness_offset = voter_offset
+            self._witness_lead = max(own_time - now - voter_offset, 0.0)
+        # A later step forward of the own clock counts, since it may be a correction.
+        offset = max(self._witness_offset, own_time - now - self._witness_lead)
+        if offset > self._latest_offset + MAX_UNNOTICED_STEP:
+            self._rises.append((jump_time, self._latest_offset))
+        self._read_time, self._wall_offset, self._latest_offset = now, wall_time - now, offset
         return wall_time
 
     def get_latest_time(self, arrival_time: float) -> float:
         """Return the latest correct wall time at `arrival_time`. Call after `read_wall_time`."""
-        is_earlier = arrival_time <= self._voter_jump_time
-        return arrival_time + (self._earlier_voter_offset if is_earlier else self._voter_offset)
+        offsets = [offset for rise_time, offset in self._rises if arrival_time <= rise_time]
+        return arrival_time + min([self._latest_offset, *offsets])
 
     def get_offset(self, group_id: GroupId) -> float:
         return self._groups.get(group_id, _AGREEING_CLOCK).offset
@@ -82,6 +90,9 @@ class WriteClock:
         self, group_id: GroupId, leader_time: float, round_trip: float, has_missed_deadline: bool
     ) -> None:
         """The leader has read `leader_time` during a call that has just taken `round_trip`."""
+        if self.get_voter_offset() == math.inf:
+            self._witness_offset = leader_time - self._runtime.get_time()
+            self._witness_lead = max(self._runtime.get_wall_time() - leader_time, 0.0)
         min_offset, offset = leader_time - self.read_wall_time(), self.get_offset(group_id)
         is_too_high = offset > min_offset + round_trip + 2 * MAX_CLOCK_OFFSET
         if not (is_too_high or (has_missed_deadline and offset < min_offset)):

@@ -559,10 +559,12 @@ class Leader:
         followers = self.heartbeats.begin_interval(self._needs_broadcast, now)
         self._schedule_periodic_heartbeats(followers, now)
         self.grants.update_highest_deadline()
-        self._local.set_voter_time(self.clocks.get_voter_time(now), now)
-        self._voter_time_offset = self._local.voter_time - now
+        if self.tracker.has_reachable_majority(now):  # Or else the median may be its own clock.
+            self._local.set_voter_time(self.clocks.get_voter_time(now), now)
+            self._voter_time_offset = self._local.voter_time - now
+        else:
+            self.must_step_down = True
         self._local.trim_index = self.tracker.compute_trim_index(now)
-        self.must_step_down |= not self.tracker.has_reachable_majority(now)
         is_disk_stalled = self.tracker.own.monitor.write_age > self._local.timing.max_sync_lag
         self.must_step_down |= is_disk_stalled and self._has_sync_backlog()
 

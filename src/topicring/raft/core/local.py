@@ -22,6 +22,8 @@ CONFIRMATION_LIFETIME = 45.0
 _ALLOWANCE_HALF_LIFE = 5.0
 _MAX_ALLOWANCE = 2.0
 _MIN_DELAY = 0.005
+# A corrected clock seems to lead until the other voters' readings arrive, within 3 heartbeats.
+_MIN_CLOCK_LEAD, _MIN_CLOCK_LEAD_DURATION = 1.0, 3.0
 _MIN_UNSYNCED_BYTES = 4 << 20  # Above the bytes for which a member defers its sync.
 
 # The receiver, the message, and whether it takes the bulk connection, to delay no heartbeat.
@@ -92,6 +94,8 @@ class LocalState:
         self.voter_time = 0.0
         self.voter_offset = math.inf  # From the monotonic clock to `voter_time`, once it is known.
         self.clock_offset = 0.0  # How far the local wall clock was ahead of `voter_time`.
+        self.clock_lead = 0.0  # `clock_offset` if it has lastingly been positive, and otherwise 0.
+        self._clock_lead_start = math.inf
         self.impairment: Impairment | None = None  # The last leader's, on this member.
         self.reported_impairment: Impairment | None = None  # What this member has found itself.
         # Until the next leader: a candidate on another host has deposed a leader on this one.
@@ -192,6 +196,12 @@ class LocalState:
     def set_voter_time(self, voter_time: float, now: float) -> None:
         self.voter_time, self.voter_offset = voter_time, voter_time - now
         self.clock_offset = self.get_wall_time() - voter_time
+        if self.clock_offset < _MIN_CLOCK_LEAD:
+            self.clock_lead, self._clock_lead_start = 0.0, math.inf
+        elif now > self._clock_lead_start + _MIN_CLOCK_LEAD_DURATION:
+            self.clock_lead = self.clock_offset
+        else:
+            self._clock_lead_start = min(self._clock_lead_start, now)
 
     def get_delay_allowance(self, now: float) -> float:
         """Return the seconds to add to a failure detection timeout because of recent delays."""

@@ -454,8 +454,12 @@ class ReplicatedLog(Driver):
 
     @property
     def voter_offset(self) -> float:
-        """From the monotonic clock to the voters' wall time; inf until a leader has stated it."""
-        return self._local.voter_offset
+        """From the monotonic clock to the voters' wall time; inf until a leader has stated it.
+
+        They may be slow, so a later own time counts, unless that has lastingly been ahead.
+        """
+        own_offset = self._runtime.get_wall_time() - self._runtime.get_time()
+        return max(self._local.voter_offset, own_offset - self._local.clock_lead)
 
     def read_clock(self) -> ClockReading | None:
         """Return a reading for a coordinator, unless the voters' clocks contradict this one."""
