@@ -5,9 +5,11 @@ from unittest import mock
 
 import pytest
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.limit_steps import get_size, remove_limits
 from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.script import define_script_test, run_script
+from topicring.model.request_id import generate_request_id
 from topicring.protocol import steps
 from topicring.raft.driver.checkpoints import CheckpointSchedule
 from topicring.replica.space import IDLE_CHECK_PERIOD
@@ -78,6 +80,38 @@ def test_voter_installs_a_snapshot_beside_its_old_copy_after_a_power_cut(resourc
 
 def test_voter_with_a_small_disk_catches_up_with_a_long_log_after_a_power_cut():
     restart_beside_old_copy("disk", later_write_count=140)
+
+
+@pytest.mark.parametrize(
+    "has_log",
+    [False, pytest.param(True, marks=mark_open_bug("10.414: only a snapshot leads to a discard"))],
+)
+def test_needed_voter_with_a_full_disk_catches_up_with_a_range_that_has_shrunk(has_log):
+    async def restart_with_full_disk(controller):
+        leader, node, _, *stopped = controller.get_voters(controller.get_group_ids()[0])
+        client, coordinator = controller.client, leader.peer.coordinator
+        await node.process.run(node.replica.log.request_checkpoint())
+        node.kill()
+        keys = sorted(client.history.keys)[:3500]
+        client.history.begin_attempt([client.history.add_write(key, None) for key in keys])
+        request_id = generate_request_id(leader.host.get_wall_time(), leader.peer.runtime.rng)
+        await leader.process.run(coordinator.delete(keys, None, request_id, 30.0))
+        for _ in range(3 if has_log else 150):
+            request = client.create_registration(
+                "publisher", [[0.5, 0.5]] * 200, list(map(str, range(200)))
+            )
+            await controller.send_write(request, leader)
+        for member in stopped:
+            member.kill()
+        node.drive.capacity_bytes = node.drive.image.count_bytes() + 100_000
+        node.start()
+        await asyncio.sleep(90)
+        assert node.is_ready, "open bug"
+        remove_limits(controller.exchange)
+        for member in stopped:
+            member.start()
+
+    run_script(restart_with_full_disk, (5,), **OPTIONS, request_rate=0.0)
 
 
 @define_script_test(3, **OPTIONS, is_metadata_compressible=True, has_small_files=True)
