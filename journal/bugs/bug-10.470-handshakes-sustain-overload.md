@@ -3,7 +3,8 @@
 - **Found by** the first run of [the overload matrix](../overload-matrix.md): 5 peers on half a core, with HTTPS.
 - **Symptom.** When `AsyncClient`s tripled their single writes for 15 s, the ring saved 1% of its capacity for 70 s, changed its leader, and answered hardly any query of another client. A closed loop of 400 callers was enough for an election.
 - **Cause.** A client opened a connection for each waiting call, up to 256 for each peer. The listener limited the accepts of one loop iteration, but connections that were accepted apart can send their hellos together, so one iteration ran hundreds of handshakes. Connections then timed out after 3 s, the client opened new ones to the next peer, and the peers spent their CPU on handshakes whose clients had gone.
-- **Fix.** A listener starts 16 handshakes in an iteration, and none for a closed connection. `AsyncClient` opens 16 connections to a peer at a time, and its other calls reuse those.
-- **Gain,** one run each on a shared machine. With the listener's limit alone, the ring saved 87% of its capacity and kept its leader, but other clients' queries timed out in the first 6 s. With both, no call failed.
-- **Cost.** A cold client needs 16 rounds of handshakes for 256 connections, instead of one. It sends requests meanwhile.
+- **Fix.** A listener starts one handshake in an iteration, the newest first, as the peers' port does, and none for a closed connection. `AsyncClient` opens 16 connections to a peer at a time, and its other calls reuse those.
+- **Gain,** one run each on a shared machine. With a listener's limit alone, the ring saved 87% of its capacity and kept its leader, but other clients' queries timed out in the first 6 s. With both, no call failed.
+- **Wrong guess.** That 16 handshakes an iteration, in order of arrival, would do. With 10 clients of large answers, they still took two thirds of a peer's time, and delayed the requests of open connections until those timed out too: 6% of the capacity, against 81% now.
+- **Cost.** A peer whose iterations take 20 ms accepts 50 HTTPS connections a second. A cold client needs 16 rounds of handshakes for 256 connections, instead of one. It sends requests meanwhile.
 - **Tests.** `test_handshakes_per_iteration_are_limited`, `test_closed_connection_costs_no_handshake` and `test_burst_opens_few_connections_at_a_time`.

@@ -13,11 +13,7 @@ import uvloop
 from tests.support.client.fixtures import write_self_signed_certificate
 from tests.support.fake_peer import FakePeer, serve_peer
 from tests.support.tls_handshake import create_anonymous_context
-from topicring.server.http.listener import (
-    MAX_ACCEPTS_PER_ITERATION,
-    MAX_HANDSHAKES_PER_ITERATION,
-    Listener,
-)
+from topicring.server.http.listener import MAX_ACCEPTS_PER_ITERATION, Listener
 from topicring.server.http.server import HttpServer
 from topicring.server.http.tcp_state import has_client_closed
 from topicring.server.tls_contexts import HttpsContext
@@ -87,7 +83,9 @@ def count_handshakes(tmp_path, client_count, closed_count):
             stack.enter_context(client).sendall(hello)
         for client in clients[:closed_count]:
             client.close()
-        while sum(counts) < client_count - closed_count:
+        while len(listener._opening) > client_count - closed_count or sum(counts) < len(
+            listener._opening
+        ):
             counts.append(0)
             await asyncio.sleep(0)
         await listener.close()
@@ -100,7 +98,7 @@ def count_handshakes(tmp_path, client_count, closed_count):
 def test_handshakes_per_iteration_are_limited(tmp_path):
     counts = count_handshakes(tmp_path, client_count=200, closed_count=0)
     assert sum(counts) == 200
-    assert max(counts) <= 2 * MAX_HANDSHAKES_PER_ITERATION
+    assert max(counts) <= 2
 
 
 def test_closed_connection_costs_no_handshake(tmp_path):

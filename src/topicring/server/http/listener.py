@@ -17,13 +17,12 @@ from topicring.server.http.tcp_state import is_established
 from topicring.server.http.tls import TlsTransport
 from topicring.transport.shared_port import PassedListener
 from topicring.transport.sockets import bind_sockets, limit_connection_count
+from topicring.transport.tls import HandshakePacer
 
 # A connection that overflows the backlog waits a second for its retransmission.
 LISTEN_BACKLOG = 4096
 # Paces a client that reconnects for each request.
 MAX_ACCEPTS_PER_ITERATION = 64
-# Each takes about 1 ms. Connections that were accepted apart can still send their hellos together.
-MAX_HANDSHAKES_PER_ITERATION = 16
 # Accepted, but not yet known to the protocol factory, which limits the other connections.
 MAX_OPENING_CONNECTIONS = 2048
 OPENING_DESCRIPTOR_SHARE = 1 / 8
@@ -41,7 +40,7 @@ class Listener:
         self._max_opening_count = limit_connection_count(
             MAX_OPENING_CONNECTIONS, OPENING_DESCRIPTOR_SHARE
         )
-        self._handshake_slots = asyncio.Semaphore(MAX_HANDSHAKES_PER_ITERATION)
+        self._pacer = HandshakePacer()
         self._tasks = TaskSet(is_critical=False)
 
     def accept_passed_connections(self, listener: PassedListener) -> None:
@@ -100,7 +99,7 @@ class Listener:
             if self._ssl_context is None:
                 loop = asyncio.get_running_loop()
                 await loop.connect_accepted_socket(self._create_protocol, accepted)
-            elif await self._wait_for_handshake_slot(accepted):
+            elif await self._wait_for_handshake_turn(accepted):
                 transport = TlsTransport(self._ssl_context, self._create_protocol)
                 await transport.run_handshake(accepted, STALL_TIMEOUT)
         except OSError:
@@ -108,21 +107,21 @@ class Listener:
         finally:
             del self._opening[accepted]
 
-    async def _wait_for_handshake_slot(self, accepted: socket.socket) -> bool:
-        """Wait for the client's hello, and then for a slot. Close `accepted`, or return True."""
-        loop, is_readable, is_open = asyncio.get_running_loop(), asyncio.Event(), False
-        loop.add_reader(accepted, is_readable.set)
+    async def _wait_for_handshake_turn(self, accepted: socket.socket) -> bool:
+        """Wait for the client's hello, and then for the pacer. Close `accepted`, or return True."""
+        loop, has_turn, is_open = asyncio.get_running_loop(), asyncio.Event(), False
+
+        def handle_hello() -> None:
+            loop.remove_reader(accepted)
+            self._pacer.schedule_step(has_turn.set)
+
+        loop.add_reader(accepted, handle_hello)
         try:
-            try:
-                async with asyncio.timeout(STALL_TIMEOUT):
-                    await is_readable.wait()
-            finally:
-                loop.remove_reader(accepted)
-            async with self._handshake_slots:
-                if is_established(accepted):  # A client that has timed out costs no handshake.
-                    await asyncio.sleep(0)  # Holds the slot for this iteration.
-                    is_open = True
+            async with asyncio.timeout(STALL_TIMEOUT):
+                await has_turn.wait()
+            is_open = is_established(accepted)  # A client that has timed out costs no handshake.
         finally:
             if not is_open:
+                loop.remove_reader(accepted)
                 accepted.close()
         return is_open
