@@ -24,9 +24,7 @@ from topicring.curve.jit import bind_on_first_call, compile_kernel
 from topicring.curve.planes import PlaneTree, build_plane_type
 from topicring.curve.polytopes import (
     POLYTOPES_TYPE,
-    SOLVER_TYPE,
     Polytopes,
-    Solver,
     build_polytopes,
     create_solver,
     solve_node,
@@ -43,10 +41,6 @@ class _Regions(structref.StructRefProxy):  # type: ignore[misc]
     box_ends: NDArray[np.int64]  # Of each interval's boxes.
     box_nodes: NDArray[np.int32]
     polytopes: Polytopes
-    # Working memory. A kernel holds the GIL, so only one uses it at a time.
-    solver: Solver
-    box_squares: NDArray[np.float64]
-    node_squares: NDArray[np.float64]
 
 
 @structref.register
@@ -61,9 +55,6 @@ _REGIONS_TYPE = _RegionsType(
         ("box_ends", types.int64[::1]),
         ("box_nodes", types.int32[::1]),
         ("polytopes", POLYTOPES_TYPE),
-        ("solver", SOLVER_TYPE),
-        ("box_squares", types.float64[::1]),
-        ("node_squares", types.float64[::1]),
     ]
 )
 
@@ -144,8 +135,6 @@ def _create_regions(
     regions: _Regions = structref.new(_REGIONS_TYPE)
     regions.boxes, regions.box_ends = boxes, box_ends
     regions.box_nodes, regions.polytopes = box_nodes, polytopes
-    regions.solver, regions.box_squares = create_solver(polytopes), np.empty(boxes.shape[2])
-    regions.node_squares = np.empty(len(polytopes.cell_offsets) + 2 * len(polytopes.plane_offsets))
     return regions
 
 
@@ -156,8 +145,8 @@ def _fill_ranking(
 ) -> None:
     query, polytopes = np.frombuffer(vector, np.float32), regions.polytopes
     is_cosine, box_nodes = polytopes.is_spherical, regions.box_nodes
-    solver, squares, node_squares = regions.solver, regions.box_squares, regions.node_squares
-    _fill_squared_distances(query, regions.boxes, squares)
+    squares, solver = _compute_squared_distances(query, regions.boxes), create_solver(polytopes)
+    node_squares = np.empty(len(polytopes.cell_offsets) + 2 * len(polytopes.plane_offsets))
     home, margin = start_query(polytopes, solver, query, node_squares)
     limit, box_start = 2 * radius if is_cosine else radius * radius, 0
     for index, box_end in enumerate(regions.box_ends):
@@ -171,34 +160,21 @@ def _fill_ranking(
                 box_square = max(box_square, solved)
             square = min(square, box_square)
         box_start = box_end
-        bounds[index], order[index] = square / 2 if is_cosine else math.sqrt(square), index
-    _sort_indices(order, bounds)
+        bounds[index] = square / 2 if is_cosine else math.sqrt(square)
+    for rank, sorted_index in enumerate(
+        np.frombuffer(bounds, np.float64).argsort(kind="mergesort")
+    ):
+        order[rank] = sorted_index
 
 
 @compile_kernel()
-def _sort_indices(order: "array[int]", bounds: "array[float]") -> None:
-    """Sort `order` by bound, and then by index. Unlike `argsort`, Shellsort allocates nothing."""
-    gap = len(order)
-    while gap > 1:
-        gap = gap // 3 + 1
-        for start in range(gap, len(order)):
-            index, rank = order[start], start
-            key = bounds[index], index
-            while rank >= gap and (bounds[order[rank - gap]], order[rank - gap]) > key:
-                order[rank] = order[rank - gap]
-                rank -= gap
-            order[rank] = index
-
-
-@compile_kernel()
-def _fill_squared_distances(
-    vector: NDArray[np.float32], boxes: Boxes, squares: NDArray[np.float64]
-) -> None:
+def _compute_squared_distances(vector: NDArray[np.float32], boxes: Boxes) -> NDArray[np.float64]:
     """The inner loop runs across boxes, so it is vectorised without reordering any sum."""
-    squares[:] = 0.0
+    squares = np.zeros(boxes.shape[2], np.float64)
     for axis in range(boxes.shape[1]):
         coordinate, lows, highs = vector[axis], boxes[0, axis], boxes[1, axis]
         for box in range(len(squares)):
             nearest = min(max(coordinate, lows[box]), highs[box])
             difference = np.float64(nearest) - np.float64(coordinate)
             squares[box] += difference * difference
+    return squares

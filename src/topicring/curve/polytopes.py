@@ -84,9 +84,6 @@ class Solver(NamedTuple):
     values: Floats
 
 
-SOLVER_TYPE = types.NamedTuple((*[types.float64[::1]] * 4, *[types.float64[:, ::1]] * 2), Solver)
-
-
 def build_polytopes(
     tree: PlaneTree, paths: Sequence[int], is_spherical: bool
 ) -> tuple[Polytopes, NDArray[np.int32]]:
