@@ -292,7 +292,7 @@ class _TlsConnection(TlsStream):
         if now < self._coalesce_until or self._coalesced is not None or len(data) > RECORD_BYTES:
             self._coalesce_frame(data)
         elif not self._transport.is_closing():
-            self._record_layer.write(data)
+            self._tls.write(data)
             self._transport.write(record := self._outgoing.read())
             self._sent_bytes += len(record)
             self._traffic.sent_bytes += len(record)
@@ -372,7 +372,7 @@ class _TlsConnection(TlsStream):
             # Each read returns a whole record, so no plaintext stays behind in OpenSSL.
             while (byte_count := incoming.pending) and self._receiver is not None:
                 max_bytes = RECORD_BYTES if self._has_partial_record else byte_count
-                plaintext = self._record_layer.read(max_bytes)
+                plaintext = self._tls.read(max_bytes)
                 self._has_partial_record = False
                 frame = plaintext[LENGTH_BYTES:]
                 # Most records hold exactly one frame, and can bypass the reader.

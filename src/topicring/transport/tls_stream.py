@@ -24,7 +24,7 @@ def split_into_records(data: Buffer) -> list[Buffer]:
 class TlsStream(asyncio.Protocol):
     """The protocol of a TCP transport. It buffers no output, so that transport has all of it."""
 
-    __slots__ = ("_incoming", "_outgoing", "_record_layer", "_tls", "_transport")
+    __slots__ = ("_incoming", "_outgoing", "_tls", "_transport")
     _transport: asyncio.Transport
 
     def __init__(
@@ -32,8 +32,6 @@ class TlsStream(asyncio.Protocol):
     ) -> None:
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, is_server, server_name)
-        # `SSLObject.read` and `write` only delegate to this, and every message calls both.
-        self._record_layer: ssl.SSLObject = self._tls._sslobj  # type: ignore[attr-defined]
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -44,7 +42,7 @@ class TlsStream(asyncio.Protocol):
             return 0
         records = []
         for plaintext in split_into_records(data):
-            self._record_layer.write(plaintext)
+            self._tls.write(plaintext)
             records.append(self._outgoing.read())
         if len(records) == 1:
             self._transport.write(records[0])

@@ -121,7 +121,7 @@ class TlsTransport(TlsStream):
                 self._handshake_ended.set()
             # Each read returns a whole record. Reading until an exception would cost one more.
             while self._incoming.pending:
-                if not (chunk := self._record_layer.read(RECORD_BYTES)):
+                if not (chunk := self._tls.read(RECORD_BYTES)):
                     return False
                 chunks.append(chunk)
         except ssl.SSLWantReadError:
