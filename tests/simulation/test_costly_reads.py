@@ -13,6 +13,7 @@ from tests.support.simulation.searches import search_replica
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.search.wide_scan import CANDIDATE_DTYPE
 from topicring.index.search.wide_searcher import WideSearch
+from topicring.index.table import DescriptorTable
 from topicring.model.errors import OverloadedError, TopicringError
 from topicring.model.query import ClientQuery
 from topicring.replica.reads import search
@@ -125,3 +126,19 @@ async def test_member_with_a_disk_backlog_starts_no_search(controller):
     ):
         await leader.process.run(leader.peer.coordinator.query(query, 2.0))
     assert not attempt_search.called
+
+
+@define_script_test(3, request_rate=0)
+async def test_cheap_filter_that_misses_the_cache_waits_for_no_turn(controller):
+    leader, vector = await prepare_search(controller)
+    with (
+        mock.patch.object(
+            DescriptorTable,
+            "try_search",
+            lambda table, *_: setattr(table, "has_missed_cache", True),
+        ),
+        mock.patch.object(SimulatedRuntime, "run_at_low_priority", lambda *_: asyncio.Future()),
+    ):
+        query = ClientQuery(vector.tobytes(), 1, is_distinct=True)
+        answer = await leader.process.run(leader.peer.coordinator.query(query, 2.0))
+    assert answer.hits[0][0] == 0.0

@@ -88,6 +88,7 @@ class DescriptorTable:
     def __init__(self, manifest: Manifest, segments: Iterable[Segment] = ()) -> None:
         self.is_searched = False  # Since the last flush. It keeps the buffer small.
         self.is_filtered = False  # Since the compactor's last check. It keeps the field indexes.
+        self.has_missed_cache = False  # In the last `try_search`.
         self.index_budget = IndexBudget()
         self._dimensions = manifest.dimensions
         self.is_wide = are_vectors_cold(manifest.dimensions)
@@ -315,7 +316,9 @@ class DescriptorTable:
             return None
         if self._buffer.row_count > MAX_SEARCHED_ROWS:
             self._flush_buffer()
-        result = self._create_view(is_frozen=False).try_search(query, interval, max_work)
+        view = self._create_view(is_frozen=False)
+        result = view.try_search(query, interval, max_work)
+        self.has_missed_cache = view.has_missed_cache
         if result and self.is_any_within(query.vector, self._buffer.vector_data, result.radius):
             self._flush_buffer()
             return self.try_search(query, interval, max_work)

@@ -75,6 +75,7 @@ class TableView:
         is_frozen: bool,
     ) -> None:
         self.work = 0  # Of all searches so far.
+        self.has_missed_cache = False  # In `try_search`, which has then started reads of the disk.
         self._vector_bytes = 4 * dimensions
         self._segments, self._columns, self._is_cosine = segments, columns, is_cosine
         self._is_wide, self._rotation = are_vectors_cold(dimensions), rotation
@@ -88,20 +89,25 @@ class TableView:
         self._lookup_due_work = sys.maxsize  # That from which the skipped lookups pay.
         self._unindexed_segments: list[Segment] = []  # Those whose index the filter would use.
 
-    def try_search(self, query: Query, interval: Interval, max_work: int) -> FilteredHits | None:
+    def try_search(
+        self, query: Query, interval: Interval, max_work: int, may_block: bool = False
+    ) -> FilteredHits | None:
         """Return None if this exceeds `max_work`, or if only `iterate_search` can do what it needs.
 
-        That is to read the disk, to build an index, or to scan wide vectors.
+        That is to build an index, to scan wide vectors, or unless it `may_block`, to read the disk.
         """
         self._check_query(query)
         if self._is_wide:
             return None
         self._final_work = self.work + max_work
-        # `iterate_search` raises a `CorruptDataError` again.
-        with contextlib.suppress(WorkLimitError, BlockingIOError, CorruptDataError):
-            finish_steps(self._use_filter(query, may_block=False))
+        try:
+            finish_steps(self._use_filter(query, may_block))
             if self.work <= self._lookup_due_work:
-                return finish_steps(self._find_hits(query, interval, may_block=False))
+                return finish_steps(self._find_hits(query, interval, may_block))
+        except BlockingIOError:
+            self.has_missed_cache = True
+        except (WorkLimitError, CorruptDataError):  # `iterate_search` raises the latter again.
+            pass
         return None
 
     def iterate_search(self, query: Query, interval: Interval) -> Steps[FilteredHits]:

@@ -88,7 +88,10 @@ def test_uncached_index_is_read_only_by_a_search_that_may_block(stored_content, 
     monkeypatch.setattr(stored_content.files[1], "is_cached", False)
     for _ in ("the header", "the blocks"):
         assert table.try_search(RARE_QUERY, KEY_SPACE, SLICE_WORK) is None
+        assert table.has_missed_cache
         assert count_hits(search_view(table.freeze_view(), RARE_QUERY, KEY_SPACE)) == 10
+    result = table.freeze_view().try_search(RARE_QUERY, KEY_SPACE, SLICE_WORK, may_block=True)
+    assert count_hits(result) == 10
 
 
 @pytest.mark.parametrize("is_in_header", [False, True])

@@ -29,7 +29,7 @@ from topicring.protocol.replica_messages import (
 )
 from topicring.replica.context import ReplicaContext
 from topicring.replica.meter import SearchMeter
-from topicring.replica.reads.cold import TIMEOUT_SHARE, convert_disk_error
+from topicring.replica.reads.cold import TIMEOUT_SHARE, convert_disk_error, load_from_disk
 from topicring.replica.reads.freshness import read_fresh
 from topicring.replica.reads.search import find_scope, may_change_hits
 from topicring.replica.replica import Replica
@@ -42,6 +42,8 @@ from topicring.storage.errors import CorruptDataError, DiskFailedError
 SLICE_WORK = 30_000
 # As much as the payload reads of a plain query. A search beyond it starts again in the thread.
 HANDLER_SLICE_COUNT = 2
+# One that has missed the page cache first gets this much in a disk thread: about 100 misses.
+DISK_SEARCH_WORK = 10 * SLICE_WORK
 # Each view holds a byte for each row, and keeps merged segments from being freed.
 MAX_VIEW_COUNT = 32
 # The coordinator asks again for the queries that do not fit.
@@ -148,6 +150,7 @@ class FilteredSearchService:
         if state.table.is_filtered:
             replica.request_indexes()
         view = state.table.freeze_view()
+        view.has_missed_cache = len(request.queries) == 1 and state.table.has_missed_cache
         pending = PendingCommands(writes)  # A frozen copy.
 
         def is_affected(vector: bytes, filtered_hits: FilteredHits) -> bool:
@@ -169,11 +172,12 @@ class FilteredSearchService:
             result = await result
         if not isinstance(result, DeferredFilteredSearch):
             return result
-        self._scheduler.check_job_limit(request.client_id, MAX_VIEW_COUNT)
         try:
             async with asyncio.timeout(deadline - self._runtime.get_time()):
-                with self._scheduler.open_job(request.client_id) as job, result.meter.time_search():
-                    await self._search_view(request, result, job)
+                if result.view.has_missed_cache:
+                    await self._search_in_disk_thread(request, result)
+                if not result.reply.hits:
+                    await self._run_job(request, result)
         except TimeoutError:
             if not result.reply.hits:
                 raise OverloadedError(
@@ -183,6 +187,22 @@ class FilteredSearchService:
             raise convert_disk_error(error) from error
         result.reply.lease = result.lease
         return result.reply
+
+    async def _search_in_disk_thread(
+        self, request: SelectRequest, deferred: DeferredFilteredSearch
+    ) -> None:
+        """A cheap query waits for the disk outside any turn, where `check_disk_backlog` sees it."""
+        query, view = _restore_query(request, 0), deferred.view
+        search = functools.partial(
+            view.try_search, query, deferred.interval, DISK_SEARCH_WORK, True
+        )
+        if filtered_hits := await load_from_disk(self._runtime, search):
+            deferred.add_hits(query, filtered_hits)
+
+    async def _run_job(self, request: SelectRequest, deferred: DeferredFilteredSearch) -> None:
+        self._scheduler.check_job_limit(request.client_id, MAX_VIEW_COUNT)
+        with self._scheduler.open_job(request.client_id) as job, deferred.meter.time_search():
+            await self._search_view(request, deferred, job)
 
     async def _search_view(
         self, request: SelectRequest, deferred: DeferredFilteredSearch, job: Job
