@@ -1,7 +1,7 @@
-# 10.224: costly wide queries delay another client's cheap ones (open)
+# 10.224: costly wide queries delayed another client's cheap ones
 
-- **Found by** an independent tester's script, on real peers of 0.6.0. It still fails with the flow control of this release.
+- **Found by** an independent tester's script, on real peers of 0.6.0.
 - **Symptom.** Beside 64 concurrent queries whose vectors were a million times too long, another client got 429 after 2 s. The first client got none.
-- **Cause.** `WideSearchService` has one FIFO queue, and a pass returns no result until its slowest search ends. A far query reads every vector, but is admitted as a cheap one. `SearchRequest` names no client.
-- **Fix.** None yet. Limit a search's work in a shared pass, and let clients take turns with the costly ones.
-- **Test.** `test_cheap_wide_query_does_not_wait_for_all_costly_ones`, an expected failure. It counts the vectors that are read before the cheap query's reply.
+- **Cause.** There was one FIFO queue, a pass returned no result until its slowest search had ended, and the request named no client.
+- **Fix.** A search leaves its pass after 512 reads of vectors, and continues in [slices](../costly-requests.md). A client with several searches has passes of its own. The request names its client from protocol version 7 on.
+- **Test.** `test_cheap_wide_query_does_not_wait_for_all_costly_ones`, `test_queued_queries_share_passes_up_to_a_limit`.
