@@ -7,6 +7,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.runtime import STEP_SLICE_DURATION, SimulatedRuntime
 from tests.support.simulation.script import define_script_test, run_script
 from tests.support.simulation.searches import search_replica
@@ -142,3 +143,17 @@ async def test_cheap_filter_that_misses_the_cache_waits_for_no_turn(controller):
         query = ClientQuery(vector.tobytes(), 1, is_distinct=True)
         answer = await leader.process.run(leader.peer.coordinator.query(query, 2.0))
     assert answer.hits[0][0] == 0.0
+
+
+@mark_open_bug("10.453: the check of the disk's backlog does not tell clients apart")
+@define_script_test(3, request_rate=0)
+async def test_light_client_is_answered_beside_another_clients_cache_misses(controller):
+    leader, vector = await prepare_search(controller)
+    query, answer = ClientQuery(vector.tobytes(), 1), None
+    # This client has no read in that backlog, and its own rows are in memory.
+    with (
+        mock.patch.object(SimulatedRuntime, "get_disk_read_delay", lambda _: 0.2),
+        contextlib.suppress(OverloadedError),
+    ):
+        answer = await leader.process.run(leader.peer.coordinator.query(query, 2.0))
+    assert answer, "open bug"
