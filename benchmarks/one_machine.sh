@@ -8,6 +8,8 @@
 #     queries    Two stages of 3,000 queries a second, without writes.
 #     hot        One stage of peak load, from 10 s after 30% of the queries move to one topic.
 #     RATE,...   One stage for each query rate, with 500 writes a second.
+#     overload   One stage each of peak load, 3 times its queries and peak load, without warm-up.
+#                Then the timely answers in each 2 s, and the demotions and handovers by cause.
 #     options    Filters and batches, by benchmarks/query_options.py. It takes about 3 minutes.
 #     churn      20 minutes of peak load with 50% churn an hour, then the count of demotions and
 #                handovers by cause. It needs TIME_LIMIT=2400.
@@ -108,8 +110,29 @@ list_harvest_options() {
   done
 }
 
-# Usage: run_churn NAME EVENTS SHARE STAGE_SECONDS QUERY_RATES OPTIONS...
+# Usage: count_role_changes START_TIME
 # Each demotion is labelled with the peer's churn event, or as `running` if it had none.
+count_role_changes() {
+  touch "$dir/churn.jsonl"
+  jq -r '.peers[].log_file' "$dir/ring/cluster.json" |
+    xargs grep -hE '"message": "(demoting|handing over)' |
+    jq -r --arg start_time "$1" --slurpfile events "$dir/churn.jsonl" '
+      INDEX($events[] | select(.peer); .peer) as $removals | select(.time > $start_time) | .message
+      | sub("demoting (?<name>.+):"; "demoting (\($removals[.name].event // "running")):")' |
+    sort | uniq -c
+}
+
+run_overload() {
+  local start_time
+  start_time=$(date -u +%FT%T)
+  run_stages overload $query_rate,$((3 * query_rate)),$query_rate --warmup 0 --duration 20
+  jq -c '.measurements.stages[].traffic.query_latencies | to_entries | group_by(.key | tonumber / 2 | floor)
+    | map([.[].value | to_entries[] | select(.key | tonumber < 300000).value] | (add // 0) / 2 | round)' \
+    "$dir/overload.json"
+  count_role_changes "$start_time"
+}
+
+# Usage: run_churn NAME EVENTS SHARE STAGE_SECONDS QUERY_RATES OPTIONS...
 run_churn() {
   local separators=${5//[^,]/} start_time
   local duration=$((($4 + 5) * (${#separators} + 1)))
@@ -125,12 +148,7 @@ run_churn() {
   run_stages "$1" "$5" --duration "$4" "${@:6}"
   wait $! || exit_code=1
   jq -r '.event + if .error then " failed" else "" end' "$dir/churn.jsonl" | sort | uniq -c
-  jq -r '.peers[].log_file' "$dir/ring/cluster.json" |
-    xargs grep -hE '"message": "(demoting|handing over)' |
-    jq -r --arg start_time "$start_time" --slurpfile events "$dir/churn.jsonl" '
-      INDEX($events[] | select(.peer); .peer) as $removals | select(.time > $start_time) | .message
-      | sub("demoting (?<name>.+):"; "demoting (\($removals[.name].event // "running")):")' |
-    sort | uniq -c
+  count_role_changes "$start_time"
 }
 
 # Usage: start_cluster NAME OPTIONS...
@@ -161,6 +179,7 @@ for step; do
     peak) run_stages peak $query_rate,$query_rate,$query_rate ;;
     queries) run_stages queries $query_rate,$query_rate --write-rate 0 ;;
     hot) run_stages hot $query_rate --hot-share 0.3 --warmup 10 ;;
+    overload) run_overload ;;
     options)
       timeout 260 .venv/bin/python "$scripts/query_options.py" "$dir/ring/cluster.json" \
         --descriptors "$DESCRIPTORS" --profile "$PROFILE" || exit_code=1
