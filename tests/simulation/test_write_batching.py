@@ -21,7 +21,7 @@ async def test_sparse_writes_share_appends_only_on_a_busy_host(controller):
 
     async def send_deletion(delay):
         await asyncio.sleep(delay)
-        return await delete_absent_key(controller, leader, may_relay=False)
+        return await delete_absent_key(controller, leader, may_relay=False, timeout=1.5)
 
     async def count_appends(gap):
         machine = follower.replica.machine
@@ -37,6 +37,9 @@ async def test_sparse_writes_share_appends_only_on_a_busy_host(controller):
     with mock.patch.object(HostLoadMeter, "get_busy_share", lambda *_: 0.9):
         assert await count_appends(0.0) <= 3
         assert await count_appends(0.03) == 40 // commit.MIN_EFFICIENT_WRITES
+        append_count = await count_appends(0.1)
+        with mock.patch.object(OverloadMonitor, "sustained_lag", TARGET_LAG):
+            assert await count_appends(0.1) < 0.6 * append_count
 
 
 def test_large_command_is_compressed():

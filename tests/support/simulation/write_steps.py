@@ -41,7 +41,7 @@ class Portal:
         return bool(len(await self.node.process.run(lookup)))
 
 
-async def delete_absent_key(controller, node, may_relay, key=None):
+async def delete_absent_key(controller, node, may_relay, key=None, timeout=0.5):
     """Return the reply or the error of `node`, which is in the first group."""
     own_id, other_id = controller.get_group_ids()
     caller = controller.get_voters(other_id)[0]
@@ -49,7 +49,7 @@ async def delete_absent_key(controller, node, may_relay, key=None):
     async def call_node():
         request_id = int(1000 * caller.peer.runtime.get_wall_time()).to_bytes(6) + bytes(10)
         deletion = Deletion(request_id, key or controller.get_interval(own_id).start, None)
-        request = WriteRequest(deletion, 0.5, may_relay)
+        request = WriteRequest(deletion, timeout, may_relay)
         try:
             return await caller.peer.endpoint.call(node.info, AUTHORIZED_WRITE, request, 2.0)
         except TopicringError as error:
