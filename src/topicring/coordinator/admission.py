@@ -56,8 +56,8 @@ CLIENT_SHARE_FACTOR = 4
 # SHEDDING_WINDOW. That spares clients that limit their own concurrency, and a sequential one.
 SLOW_READ_DURATION = 0.3
 SHEDDING_WINDOW = 10.0
-# Nor does it apply to small reads while they take less than this. Lag alone, which refusals cause
-# too, would leave the CPU idle for part of the time.
+# Nor does a peer that lags itself shed small reads while they take less than this. Lag alone, which
+# refusals cause too, would leave the CPU idle for part of the time.
 FAST_READ_DURATION = 0.12
 # Peers that share a CPU take few lag samples, so their shed levels can take seconds to rise. The
 # backlog of that time would outlast the leases.
@@ -110,7 +110,7 @@ class Admission:
         self._shedding_until = -math.inf
         self._was_read_fast = False  # The last small read that ended.
         self._small_read_time = self._resume_time = -math.inf
-        self._decay_time = -math.inf
+        self._small_read_end_time = self._decay_time = -math.inf
         self._fair_share = math.inf  # Of offered cost, for one flow.
         self._fair_share_key = 0, -math.inf  # The shed level and the time that it was computed for.
 
@@ -172,7 +172,8 @@ class Admission:
         if (start_time := self._small_read_start_times.pop(ticket, None)) is None:
             self._large_read_start_times.pop(ticket, None)
         else:
-            self._was_read_fast = self._runtime.get_time() < start_time + FAST_READ_DURATION
+            self._small_read_end_time = now = self._runtime.get_time()
+            self._was_read_fast = now < start_time + FAST_READ_DURATION
         ticket.queue.release_ticket(ticket)
 
     def check_limits(self, client: str, demand: Demand, now: float) -> None:
@@ -212,11 +213,15 @@ class Admission:
             if age > MAX_BACKLOG_DURATION and self.monitor.is_lag_severe():
                 reason = "this peer has a backlog of reads, and its event loop lags"
                 self._shed_request(flow, reason, now)
+            is_stalled = now > self._small_read_end_time + SLOW_READ_DURATION
+            if is_stalled and self.monitor.compute_range_level():
+                reason = "this peer has a backlog of reads, and most ranges lack CPU"
+                self._shed_request(flow, reason, now)
 
     def _may_shed_request(self, request_class: RequestClass, now: float) -> bool:
         if now >= self._shedding_until:
             return False
-        if request_class is _SMALL_READ and self._was_read_fast:
+        if request_class is _SMALL_READ and self._was_read_fast and self.monitor.shed_level:
             oldest_time = next(iter(self._small_read_start_times.values()), now)
             if now < oldest_time + FAST_READ_DURATION and not self._queues[_SMALL_READ].queued_cost:
                 return False

@@ -38,7 +38,8 @@ from topicring.protocol.replica_messages import (
 )
 from topicring.routing.hedging import MIN_BUSY_HEDGE_DELAY, HedgeDelay
 from topicring.runtime.memory_budget import BUDGET_ERRORS, Reservation
-from topicring.runtime.overload import MAX_SAMPLE_LAG, TARGET_LAG, TARGET_LAG_LEVEL
+from topicring.runtime.overload import TARGET_LAG_LEVEL
+from topicring.runtime.range_lag import TARGET_WAIT
 from topicring.transport.calls import PendingCall, resolve_future
 from topicring.transport.dispatch import encode_body
 from topicring.transport.link import Link
@@ -295,7 +296,8 @@ class Fanout(Generic[Request, Reply]):
         delay, max_delay = self._hedge_delay.seconds, MAX_HEDGE_DELAY_SHARE * (self._deadline - now)
         if delay > max_delay:
             delay = max_delay
-        return max(delay, MIN_BUSY_HEDGE_DELAY) if self._context.overload.lag_level else delay
+        lag_level = self._context.overload.lag_level
+        return max(delay, lag_level * MIN_BUSY_HEDGE_DELAY) if lag_level else delay
 
     def _update_subrequests(self, needed: list[Interval], now: float) -> list[Interval]:
         """Drop those that are not `needed`, and retry the due ones. Return the other intervals."""
@@ -406,8 +408,8 @@ class Fanout(Generic[Request, Reply]):
         context, get_time = self._context, self._get_time
         now = get_time()
         attempt.duration = duration = now - attempt.send_time
-        if duration > TARGET_LAG or context.overload.range_lags.expiries:
-            self._record_range_lag(attempt, duration, now)
+        if duration > TARGET_WAIT or context.overload.range_lag.waits:
+            self._record_wait(attempt, duration, now)
         is_search_reply = type(result) is SearchReply  # A failing `isinstance` is slow.
         if not is_search_reply and isinstance(result, (TopicringError, Redirect)):
             attempt.failure = "redirect" if isinstance(result, Redirect) else result.code
@@ -429,17 +431,19 @@ class Fanout(Generic[Request, Reply]):
             if self._verifier is not None and self._verifier.has_withheld_replies():
                 self._reserve_withheld_reply(attempt, result)
 
-    def _record_range_lag(self, attempt: Attempt, duration: float, now: float) -> None:
-        """A member's report is coarse and a second old, so it only confirms a wait's cause."""
+    def _record_wait(self, attempt: Attempt, duration: float, now: float) -> None:
+        """Only plain searches count, because other calls take long by themselves."""
         context = self._context
+        if self._hedge_delay is not context.search_hedge_delay:
+            return
         link = context.endpoint.get_link(attempt.peer.name)
         if link is not None and link.health.suspected_until is None:
-            lag = 0.0
-            if link.reported_level >= TARGET_LAG_LEVEL:
-                # This link's own round trip may be that of a handshake on a busy host.
-                lag = min(duration - context.landmarks.round_trip, MAX_SAMPLE_LAG)
-            range_count = len(context.range_map.routes)
-            context.overload.range_lags.record_lag(attempt.record.group_id, lag, range_count, now)
+            # This link's own round trip may be that of a handshake on a busy host.
+            wait = duration - context.landmarks.round_trip
+            has_lag = link.reported_level >= TARGET_LAG_LEVEL
+            context.overload.range_lag.record_call(
+                attempt.record.group_id, wait, has_lag, len(context.range_map.routes), now
+            )
 
     def _reserve_withheld_reply(self, attempt: Attempt, reply: Reply) -> None:
         if self._memory is not None:

@@ -192,6 +192,8 @@ class SearchPlan(Coverage):
     def _finish_search(self, outcome: Outcome) -> None:
         fanout, callback = self._fanout, self._callback
         del self._fanout, self._callback  # Breaks the reference cycles.
+        if (range_lag := self._context.overload.range_lag).waits:
+            range_lag.record_query_end(self._context.get_time())
         if not isinstance(outcome, list):
             self.hits = []  # The calls that are still pending refer to this plan.
             callback(outcome)

@@ -14,6 +14,7 @@ HEDGE_FACTOR = 1.25
 SPREAD_FACTOR = 6.0
 MAX_HEDGE_FACTOR = 4.0
 # On a busy host, a burst of other work delays all calls at once, and hedges would prolong it.
+# This is for each lag level.
 MIN_BUSY_HEDGE_DELAY = 0.06
 MEDIAN_WINDOW = 64
 UPDATE_INTERVAL = 16

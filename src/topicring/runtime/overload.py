@@ -15,7 +15,7 @@ import math
 from topicring.model.errors import OverloadedError
 from topicring.runtime.environment import Runtime
 from topicring.runtime.lag import HostLoadMeter
-from topicring.runtime.range_lag import RangeLagTable
+from topicring.runtime.range_lag import RangeLagController
 
 # Levels fit the byte that a reply's header has for them. No peer reaches this one.
 LEVEL_COUNT = 256
@@ -62,7 +62,7 @@ CONGESTION_LIFETIME = 2.0
 class OverloadMonitor:
     def __init__(self, runtime: Runtime) -> None:
         self.shed_level = 0  # From this peer's own lag.
-        self.range_lags = RangeLagTable(TARGET_LAG)
+        self.range_lag = RangeLagController()
         self.reported_level = 0  # For the reads that other peers send to it.
         self.lag_level = 0  # As of the last sample.
         self.has_remote_peers = False  # Whether any link has led to another host.
@@ -108,19 +108,17 @@ class OverloadMonitor:
 
     def is_congested(self) -> bool:
         """Return whether an overload makes replies late, so that further calls would add to it."""
-        now = self._runtime.get_time()
-        return (
-            now < self._congestion_expiry
-            or self.is_lagging()
-            or self.range_lags.estimate_lag(now) > 0
-        )
+        return self.is_network_congested() or self.is_lagging() or self.compute_range_level() > 0
+
+    def compute_range_level(self) -> int:
+        """Return the shed level that the lag of the called ranges calls for."""
+        if not self.range_lag.waits:
+            return 0
+        return compute_level(self.range_lag.compute_admitted_share(self._runtime.get_time()))
 
     def compute_entry_level(self) -> int:
         """Return the shed level for the requests that enter at this peer."""
-        if not self.range_lags.expiries:
-            return self.shed_level
-        lag = self.range_lags.estimate_lag(self._runtime.get_time())
-        return max(self.shed_level, compute_level(compute_admitted_share(lag, 0.0)))
+        return max(self.shed_level, self.compute_range_level())
 
     def is_lag_severe(self) -> bool:
         """One stall is not enough, however long it lasts."""

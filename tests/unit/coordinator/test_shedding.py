@@ -204,7 +204,8 @@ async def test_shedding_entry_peer_sends_no_hedges():
 
 
 @pytest.mark.parametrize(
-    ("lag_level", "delay", "is_hedged"), [(0, 0.05, True), (1, 0.05, False), (1, 0.07, True)]
+    ("lag_level", "delay", "is_hedged"),
+    [(0, 0.05, True), (1, 0.05, False), (1, 0.07, True), (2, 0.11, False), (2, 0.13, True)],
 )
 @run_in_virtual_time
 async def test_busy_host_postpones_a_hedge(lag_level, delay, is_hedged):
