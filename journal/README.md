@@ -182,6 +182,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [The baseline](baseline.md)
 - [Benchmark method](benchmark-method.md)
 - [4,032 peers on 64 machines](full-size.md)
+- [4,032 peers with standby members](full-size-0.7.md)
 - [Peak load on one machine](one-machine.md)
 - [One machine: 0.4 against earlier releases](one-machine-results.md)
 - [1,000 peers in four regions](wide-area.md)
