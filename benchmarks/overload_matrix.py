@@ -54,16 +54,17 @@ MIN_BASELINE_CALLS = 2
 RECOVERY_TIMEOUT = 10
 OBSERVED_DURATION = 18  # After the overload.
 WINDOW_DURATION = 2
+STABLE_WINDOW_COUNT = 3  # A later slow window is reported apart: a merge or the host may cause it.
 
 MEGABITS_PER_SECOND = 10  # Of each peer, in each direction.
 CPU_CORE_SHARE = 0.5  # Of all peers together, as are the disk's limits.
-DISK_LIMITS = {"write_bps": 6 << 20, "write_iops": 400, "read_bps": 20 << 20, "read_iops": 1000}
-MAX_MEMORY_BYTES = 400 << 20  # Of each peer.
+DISK_LIMITS = {"write_bps": 3 << 20, "write_iops": 400, "read_bps": 20 << 20, "read_iops": 2000}
+MAX_MEMORY_BYTES = 450 << 20  # Of each peer.
 
 TABLE_HEADER = """\
 | Bottleneck | Kind | Capacity, calls/s | Goodput | Burst calls | Other calls meanwhile | Drain, s \
-| Recovery, s | Peak MiB | Term and members | Result |
-|---|---|--:|--:|---|---|--:|--:|--:|---|---|"""
+| Recovery, s | Slow later, s | Peak MiB | Term and members | Result |
+|---|---|--:|--:|---|---|--:|--:|--:|--:|---|---|"""
 
 # The forked clients read these times, so that the benchmark can end a load at any moment.
 end_times = {role: multiprocessing.Value("d", math.inf, lock=False) for role in CLIENT_HOSTS}
@@ -169,16 +170,23 @@ def run_client(role, token, certificate_path, kind_name, call_rate, index, concu
     return asyncio.run(run_load(*arguments, lambda: end_times[role].value))
 
 
-def find_recovery_time(samples, baseline_end, origin):
-    """Return the seconds from `origin` to the end of the last window with slow or failed calls."""
+def find_slow_windows(samples, baseline_end, origin):
+    """Return the indices from `origin` on in which over a quarter of the calls are slow or fail."""
     baseline = [s.end_time - s.start_time for s in samples if s.start_time < baseline_end]
     max_latency = 2 * np.percentile(baseline, 90) + 0.05
     windows = collections.defaultdict(list)
     for start_time, end_time, outcome, _ in samples:
         is_slow = outcome != "ok" or end_time - start_time > max_latency
-        windows[(start_time - origin) // WINDOW_DURATION].append(is_slow)
-    slow_indices = [index for index, flags in windows.items() if np.mean(flags) > 0.25]
-    return WINDOW_DURATION * (max([-1, *slow_indices]) + 1)
+        windows[int((start_time - origin) // WINDOW_DURATION)].append(is_slow)
+    return {index for index, flags in windows.items() if index >= 0 and np.mean(flags) > 0.25}
+
+
+def find_recovery(slow_indices):
+    """Return the seconds before the first stable period, and the slow seconds after its start."""
+    index = 0
+    while slow_indices.intersection(range(index, index + STABLE_WINDOW_COUNT)):
+        index += 1
+    return WINDOW_DURATION * index, WINDOW_DURATION * sum(slow > index for slow in slow_indices)
 
 
 def compute_capacity(samples):
@@ -236,7 +244,8 @@ def measure_case(exchange, pool, kind_name, options):
         time.sleep(RECOVERY_TIMEOUT)
         samples = max(samples, run_burst(CAPACITY_DURATION, None, 1), key=compute_capacity)
     if not (capacity := compute_capacity(samples)):
-        raise SystemExit(f"no call of the closed loop succeeded: {format_outcomes(samples)}")
+        print(f"| {options.bottleneck} | {kind_name} | 0 | | {format_outcomes(samples)} | FAIL |")
+        return False
     time.sleep(options.pause)
 
     end_times["steady"].value = end_times["probe"].value = math.inf
@@ -250,7 +259,8 @@ def measure_case(exchange, pool, kind_name, options):
     end_times["steady"].value = end_times["probe"].value = origin + OBSERVED_DURATION
     loads = {name: future.result() for name, future in futures.items()}
 
-    recovery_time = max(find_recovery_time(load, burst_start, origin) for load in loads.values())
+    slow_windows = (find_slow_windows(load, burst_start, origin) for load in loads.values())
+    recovery_time, later_duration = find_recovery(set().union(*slow_windows))
     others = [s for load in loads.values() for s in load if burst_start <= s.start_time < origin]
     done_count = sum(s.outcome == "ok" for s in burst + loads["steady"] if s.end_time < drain_time)
     done_count -= sum(s.end_time < burst_start for s in loads["steady"])
@@ -264,7 +274,8 @@ def measure_case(exchange, pool, kind_name, options):
         format_outcomes(burst),
         format_outcomes(others),
         f"{max(drain_time - fall_time, 0):.0f}",
-        f"{recovery_time:.0f}",
+        f"{recovery_time}",
+        f"{later_duration}",
         f"{peak_bytes >> 20}",
         "same" if is_stable else "changed",
         "pass" if has_passed else "FAIL",

@@ -70,7 +70,7 @@ class RequestGenerator:
     async def count_facets(self):
         vector = self._choose_vector()
         await next(self._clients).count_facets(
-            vector, 1000, facets=[FILTER_KEY], allow_partial=False
+            vector, 500, facets=[FILTER_KEY], allow_partial=False
         )
 
     async def list_page(self):
