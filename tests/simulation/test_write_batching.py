@@ -6,6 +6,8 @@ from tests.support.simulation.health_steps import get_voters, register_batch
 from tests.support.simulation.script import define_script_test, run_script
 from tests.support.simulation.write_steps import delete_absent_key
 from topicring.coordinator import writes
+from topicring.model.batch import build_batch
+from topicring.model.request_id import add_request_scope, generate_request_id
 from topicring.protocol.compression import get_decompressed_size
 from topicring.protocol.replica_messages import RowOutcome
 from topicring.replica.replica import Replica
@@ -40,6 +42,35 @@ async def test_sparse_writes_share_appends_only_on_a_busy_host(controller):
         append_count = await count_appends(0.1)
         with mock.patch.object(OverloadMonitor, "sustained_lag", TARGET_LAG):
             assert await count_appends(0.1) < 0.6 * append_count
+
+
+@define_script_test(5, request_rate=0)
+async def test_overdue_writes_share_an_entry_and_undo_no_write_of_their_hold(controller):
+    leader = get_voters(controller)[0]
+    runtime, log, keys = leader.peer.runtime, leader.replica.log, []
+
+    async def register_row(source, age):
+        request_id = generate_request_id(runtime.get_wall_time() - age, runtime.rng)
+        vector = [0.5] * leader.peer.manifest.dimensions
+        batch = build_batch(leader.peer.manifest, ["p"], [vector], [source], [{"age": age}])
+        keys.append(batch.key_data)
+        scoped_id = add_request_scope(request_id, "p")
+        return (await leader.peer.coordinator.register(batch, scoped_id, 5.0))[0]
+
+    async def register_rows():
+        overdue_writes = [register_row(f"s{index}", age=30) for index in range(40)]
+        return await asyncio.gather(
+            *overdue_writes, register_row("shared", age=20), register_row("shared", age=30)
+        )
+
+    first_index = log.last_index
+    *outcomes, older_outcome = await leader.process.run(register_rows())
+    assert outcomes == [RowOutcome.APPLIED] * 41
+    assert isinstance(older_outcome, writes.SupersededError)
+    assert log.last_index - first_index < 10
+    # The final check accepts only the rows of the simulated clients.
+    request_id = generate_request_id(runtime.get_wall_time(), runtime.rng)
+    await leader.process.run(leader.peer.coordinator.delete(keys, None, request_id, 5.0))
 
 
 def test_large_command_is_compressed():

@@ -2,7 +2,7 @@
 
 Every member decodes, tracks and applies each entry, which costs more than a few rows do.
 A write that waits here is in no entry yet, so the checks of later ones cannot see it. Therefore it
-is appended before any write with one of its keys is checked, or any write with a condition.
+is appended before any write with one of its keys is checked, or any write that may not merge.
 """
 
 import asyncio

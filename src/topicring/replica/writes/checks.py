@@ -93,9 +93,12 @@ def check_write(replica: Replica, request: WriteRequest, write: Write) -> Checke
 
 
 def can_merge_write(replica: Replica, request: WriteRequest, write: Write) -> bool:
-    """Return whether `write` may share an entry: `check_write` needs no other keys' writes."""
+    """Return whether `write` may share an entry: `check_write` needs no other keys' writes.
+
+    That holds for an overdue write too. An overload makes many, and unmerged ones cost the most.
+    """
     return (
-        request.condition is None
+        (request.condition is None or request.condition.unchanged_since is None)
         and write.kind in (WriteKind.REGISTRATION, WriteKind.DELETION)
         and not write.is_scope_unknown
         and not may_precede_recovery(
