@@ -51,6 +51,7 @@ CAPACITY_DURATION = 10
 WARMUP_DURATION = 4
 BASELINE_DURATION = 10
 MIN_BASELINE_CALLS = 2
+SETTLING_DURATION = 30  # After the first load, for the range's dictionary and its merges.
 RECOVERY_TIMEOUT = 10
 OBSERVED_DURATION = 18  # After the overload.
 WINDOW_DURATION = 2
@@ -311,7 +312,8 @@ def measure_bottleneck(options, directory, cleanup):
     exchange.add_clients()
     arguments = ADDRESSES, exchange.tokens["burst"], exchange.certificate_path
     asyncio.run(load_rows(create_client(AsyncClient, *arguments)))
-    time.sleep(BASELINE_DURATION)  # For the range's dictionary, which changes each row's bytes.
+    time.sleep(SETTLING_DURATION)
+    run_shell(f"sync --file-system {directory}")  # Dirty pages cannot leave the page cache.
     worker_count = BURST_PROCESS_COUNT + len(PROBE_KINDS) + 1
     with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool:
         pool.submit(int).result()  # Forks the workers before any thread starts.
