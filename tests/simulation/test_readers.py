@@ -17,7 +17,7 @@ class LargeGroupLayout(Layout):
 
 LAYOUT = LargeGroupLayout(region_count=1, group_count=3, hosts_per_region=6, rows_per_range=200)
 STANDBY_COUNT = LAYOUT.group_size - VOTER_COUNT
-READER_SEARCH_RATE = 5.0  # Lower than a peer's, so that a crowd takes few simulated queries.
+READER_SEARCH_RATE = 10.0  # Lower than a peer's, so that a crowd takes few simulated queries.
 
 
 def run_with_standby_members(test):

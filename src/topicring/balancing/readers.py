@@ -17,6 +17,9 @@ from topicring.replica.meter import TIME_CONSTANT
 # Searches a second for each substitute: about 5% of a core. So it still has slack when a crowd
 # triples the rate and the only other reader of its region fails.
 READER_SEARCH_RATE = 180.0
+# Further readers are added from this share of that rate. On a full host a process gets an equal
+# share of a core, so a few busy readers queue long before many lightly loaded ones do.
+PROMOTION_SHARE = 0.5
 # Only its paired peers call a reader that is no substitute, so it relieves those by this share.
 FURTHER_READER_SHARE = 0.5
 # Costly searches count as one further search for each such part of their duration.
@@ -233,7 +236,7 @@ def count_substitutes(peer_count: int, member_count: int, link_count: int) -> in
 
 
 def _count_readers(rate: float, substitute_count: int) -> int:
-    excess = max(0.0, rate / READER_SEARCH_RATE - substitute_count)
+    excess = max(0.0, rate / (PROMOTION_SHARE * READER_SEARCH_RATE) - substitute_count)
     return substitute_count + math.ceil(excess / FURTHER_READER_SHARE)
 
 

@@ -86,22 +86,22 @@ def test_one_learner_on_another_host_keeps_its_lease_and_is_replaced_when_it_fai
         assert member_id in group.policy.unleased_ids
 
 
-@pytest.mark.parametrize("rate", range(600, 2500, 130))
+@pytest.mark.parametrize("rate", range(300, 1250, 65))
 def test_roles_come_to_rest_under_steady_load(rate):
     group = build_stable_group()
     group.run_seconds(120, rate)
     assert group.run_seconds(600, rate) <= 1
-    assert min(20, rate / 90 - 5) <= len(group.list_readers()) <= max(5, rate / 78 - 4)
+    assert min(20, rate / 45 - 5) <= len(group.list_readers()) <= max(5, rate / 39 - 4)
 
 
 def test_crowd_gets_all_members_within_seconds_and_changes_no_substitute():
-    group = build_stable_group(600)
+    group = build_stable_group(300)
     substitute_ids = group.policy.substitute_ids
-    group.run_seconds(5, 2600)
+    group.run_seconds(5, 1300)
     assert len(group.list_readers()) == 20
-    group.run_seconds(20, 600)
+    group.run_seconds(20, 300)
     assert len(group.list_readers()) == 20
-    group.run_seconds(120, 600)
+    group.run_seconds(120, 300)
     assert len(group.list_readers()) == 5 and group.policy.substitute_ids == substitute_ids
 
 
