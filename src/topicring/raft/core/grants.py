@@ -95,6 +95,7 @@ class GrantIssuer:
             progress is self._own
             or (
                 self._health.get_impairment(progress, now) is None
+                and not self._health.may_share_black_hole(progress, now)
                 # Commits would wait for the backlog of a former standby member.
                 and (progress.is_standby or progress.appended_index >= progress.stream.due_index)
             )

@@ -33,6 +33,7 @@ class HealthEvaluator:
         self._local = local
         self._tracker = tracker
         self.general_overload_end = -math.inf
+        self._election_time = now
         self._majority_index = 0
         self._majority_time = now  # When a voter majority had synced `_majority_index`.
         self._allowances: dict[Progress, float] = {}  # For the members' distances.
@@ -45,6 +46,20 @@ class HealthEvaluator:
         monitor = progress.monitor
         return monitor.impairment or (
             Impairment.SLOW_APPENDS if monitor.is_append_late(now) else None
+        )
+
+    def may_share_black_hole(self, progress: Progress, now: float) -> bool:
+        """Return whether a new leader should withhold a lease because of the member's host.
+
+        Only a large entry would show that the member shares a reported black hole. That entry waits
+        for the inherited leases, and would then wait for this member's too.
+        """
+        if now > self._election_time + 2 * self._local.timing.lease_duration:
+            return False
+        host = progress.member.peer.host
+        return host != self._tracker.own.member.peer.host and any(
+            other.member.peer.host == host and other.monitor.link_fault is Impairment.MTU_BLACK_HOLE
+            for other in self._tracker.followers.values()
         )
 
     def record_majority(self, index: int, now: float) -> None:
