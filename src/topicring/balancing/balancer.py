@@ -115,7 +115,7 @@ class Balancer:
     def __init__(self, manifest: Manifest, rng: random.Random) -> None:
         self.is_assigned = False  # Whether the last plan had a part for this group.
         self.partner_failures = PartnerFailures()
-        self.unsuitable_names: frozenset[str] = frozenset()  # See `find_unsuitable_names`.
+        self.suitable_names: frozenset[str] | None = None  # See `find_suitable_names`.
         self._fair_share = 1.0  # This range's fair size over the mean.
         self._growth_limit = GrowthLimit()  # As of the last plan.
         # The generation, and when the range was last new or not nearly full.
@@ -324,7 +324,7 @@ class Balancer:
             self._history.record_regrouping(now)
             names = regrouping.promoted_names | regrouping.excluded_names
             view.reserve_learners(names, regrouping.supplier_indices)
-        self.unsuitable_names = regrouping.find_unsuitable_names(view, index)
+        self.suitable_names = regrouping.find_suitable_names(view, index)
         self._fair_share = view.fair_sizes[index] / view.mean_size if view.is_constrained else 1.0
         is_regrouping = self._history.is_regrouping(now) or regrouping.merge is not None
         self._growth_limit = self._build_growth_limit(view, index, is_regrouping, now)
@@ -342,7 +342,7 @@ class Balancer:
             return GrowthLimit()
         return GrowthLimit(
             is_limited=is_regrouping and max(size) > MAX_REGROUPING_USE * capacity,
-            max_use=max_size / capacity,
+            max_use=max_size / capacity if view.range_count > 1 else math.inf,
             row_use=size.by_rows / capacity / max(1, record.load.descriptor_count),
             byte_use=size.by_bytes / capacity / (record.load.byte_count or math.inf),
             is_overdue=now > self._last_progress[1] + SHEDDING_TIMEOUT,

@@ -12,7 +12,8 @@ from typing import NamedTuple
 from topicring.balancing.counts import count_spare_peers
 from topicring.index.merge_policy import estimate_segment_rows
 from topicring.model.capacity import UNKNOWN_LEVEL, decode_capacity
-from topicring.model.ring import VOTER_COUNT, Member, PeerInfo, RangeLoad, RangeRecord
+from topicring.model.ring import VOTER_COUNT, GroupId, Member, PeerInfo, RangeLoad, RangeRecord
+from topicring.model.versions import PROTOCOL_VERSION_7
 from topicring.protocol.state_size import StateSize
 
 # A range's fair size stays at this share of its capacity, while any other range has more room.
@@ -80,6 +81,7 @@ class CapacityModel:
         row_count = sum(load.descriptor_count for load in loads)
         self.min_capacity = math.inf  # No member has less.
         self._dimensions = dimensions
+        self._own_costs: dict[GroupId, tuple[_RowCost, _RowCost]] = {}
         self._rows_per_byte = row_count / max(1, sum(load.byte_count for load in loads))
         self._shortage = 0.0  # Rises above 1 once a peer cannot hold AMPLE_CAPACITY_RATIO ranges.
         if UNKNOWN_LEVEL in (memory_level, disk_level) or not loads:
@@ -90,7 +92,9 @@ class CapacityModel:
         self.min_capacity = min(
             self._count_memory_rows(memory_level), self._count_disk_rows(disk_level)
         )
-        self._shortage = AMPLE_CAPACITY_RATIO * row_count / len(records) / self.min_capacity
+        # Leaders of release 0.6 compare only bytes, and would undo the shifts of any other measure.
+        if all(peer.version >= PROTOCOL_VERSION_7 for peer in peers):
+            self._shortage = AMPLE_CAPACITY_RATIO * row_count / len(records) / self.min_capacity
 
     def compute_capacity(self, peer: PeerInfo) -> float:
         if self.min_capacity == math.inf:
@@ -112,7 +116,9 @@ class CapacityModel:
         disk_level = min([peer.disk_level for peer in peers])
         if not _is_measured(record.load):
             return self._count_memory_rows(memory_level), self._count_disk_rows(disk_level)
-        memory_cost, disk_cost = _measure_row_costs(self._dimensions, [record.load])
+        if record.group_id not in self._own_costs:
+            self._own_costs[record.group_id] = _measure_row_costs(self._dimensions, [record.load])
+        memory_cost, disk_cost = self._own_costs[record.group_id]
         return memory_cost.count_rows(memory_level), disk_cost.count_rows(disk_level)
 
     def measure_size(self, record: RangeRecord) -> RangeSize:
@@ -125,21 +131,21 @@ class CapacityModel:
         if not _is_measured(record.load):
             return RangeSize(float(row_count))
         byte_size = record.load.byte_count * self._rows_per_byte / max(1.0, self._shortage)
-        if not (self._shortage and (voters := _list_voters(record))):
+        if not (self._shortage and (voters := list_voters(record))):
             return RangeSize(byte_size)
         size = row_count * self.compute_group_capacity(record.members) * min(1.0, self._shortage)
         memory_rows, disk_rows = self.count_own_rows(record, voters)
         return RangeSize(max(byte_size, size / disk_rows), size / memory_rows)
 
 
-def _list_voters(record: RangeRecord) -> list[PeerInfo]:
+def list_voters(record: RangeRecord) -> list[PeerInfo]:
     return [member.peer for member in record.members if member.is_voter]
 
 
 def estimate_row_capacities(dimensions: int, records: Sequence[RangeRecord]) -> list[int | None]:
     """Return how many rows like its own each range can hold; None if that is unknown."""
     model = CapacityModel(dimensions, records)
-    counts = (min(model.count_own_rows(record, _list_voters(record))) for record in records)
+    counts = (min(model.count_own_rows(record, list_voters(record))) for record in records)
     return [None if count == math.inf else int(count) for count in counts]
 
 

@@ -121,7 +121,11 @@ def plan_donations(
     """
     donations: Counter[tuple[int, int]] = Counter()
     counts = list(view.eligible_voter_counts if for_voting else view.live_counts)
-    donors = [i for i, record in enumerate(view.records) if record.group_id not in stalled_ids]
+    donors = [
+        index
+        for index, record in enumerate(view.records)
+        if not (view.is_leaderless[index] or record.group_id in stalled_ids)
+    ]
     deficient_indices: set[int] = set()
 
     def fill_quotas(
@@ -171,6 +175,7 @@ def plan_donations(
         fill_quotas(quotas.for_split, floors=quotas.for_split)
     if for_voting:
         return donations
+    deficient_indices.update(filter(view.is_overfull, range(len(counts))))
     # The return of an unreachable member would undo a move that only makes up for its absence.
     missing_counts = [
         len(get_expected_members(record)) - count
@@ -224,7 +229,7 @@ def find_placement_recipients(view: RingView, donor: int, indices: Sequence[int]
     return [
         index
         for index, spread in spreads.items()
-        if not view.is_leaderless[index]
+        if not (view.is_leaderless[index] or view.is_overfull(index))
         and any(
             spread.compute_gain(peer) > loss and capacity >= view.min_member_capacities[index]
             for peer, capacity, loss in offers

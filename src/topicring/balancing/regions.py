@@ -59,7 +59,8 @@ def plan_region_moves(view: RingView, quotas: MemberQuotas) -> list[RegionMove]:
             if count >= quota or not donors or counts[donors[-1]][region] <= count + 1:
                 break
             # One more than the limit makes the recipient donate from its largest region.
-            if sizes[recipient] <= quotas.limits[recipient] and not view.is_leaderless[recipient]:
+            has_room = sizes[recipient] <= quotas.limits[recipient]
+            if has_room and not (view.is_leaderless[recipient] or view.is_overfull(recipient)):
                 moves.append(RegionMove(donors.pop(), recipient, region))
                 sizes[moves[-1].donor] -= 1
                 sizes[recipient] += 1

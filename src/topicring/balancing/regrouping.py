@@ -11,6 +11,8 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from topicring.balancing.capacity import AMPLE_CAPACITY_RATIO, compute_fair_sizes, list_tiers
 from topicring.balancing.counts import PEERS_WITHOUT_SPARES
 from topicring.balancing.spread import Spread, find_region_aliases
@@ -38,19 +40,22 @@ class RegroupingPlan:
     # The (source, target) of a merge that would free the learners for an exchange that has none.
     merge: tuple[int, int] | None = None
 
-    def find_unsuitable_names(self, view: RingView, index: int) -> frozenset[str]:
-        """Return the members of range `index` that should vote only if the spread needs them."""
-        min_capacity = self.min_capacities.get(index, 0.0)
+    def find_suitable_names(self, view: RingView, index: int) -> frozenset[str] | None:
+        """Return the members of range `index` that may vote; None if capacities do not matter.
+
+        All others, including later arrivals, should vote only if the spread needs them.
+        """
+        if not view.is_constrained:
+            return None
+        # Without a minimum, a repair is due, for which a learner may just have lost its vote.
+        min_capacity = self.min_capacities.get(index, math.inf)
         return frozenset(
             member.peer.name
             for member in view.records[index].members
-            if member.peer.name in self.excluded_names
-            or not (
-                member.is_voter
-                or member.peer.name in self.promoted_names
-                or view.capacity_model.compute_capacity(member.peer) >= min_capacity
-            )
-        )
+            if member.is_voter
+            or member.peer.name in self.promoted_names
+            or view.can_hold(member.peer, index, min_capacity)
+        ).difference(self.excluded_names)
 
 
 class _Candidate(NamedTuple):
@@ -90,7 +95,12 @@ class _Planner:
             if not (view.is_leaderless[index] or record.group_id in stalled_ids)
         }
         self._donors = sorted(
-            (index for index in self._available if view.learner_capacities[index]),
+            (
+                index
+                for index in self._available
+                # A group needs its learners until they have replaced its failed voters.
+                if view.learner_capacities[index] and all(map(self._is_live, self._voters[index]))
+            ),
             key=lambda index: -view.learner_capacities[index],
         )
 
@@ -161,6 +171,7 @@ class _Planner:
             if capacities[donor] >= min_capacity
             for learner in self._list_learners(donor)
             if learner.capacity >= min_capacity
+            and self._view.can_hold(learner.member.peer, index, 0)
         )
         if (learner := next(self._select_replacements(voter, candidates), None)) is None:
             return False
@@ -192,7 +203,8 @@ class _Planner:
         # The group's leader counts its learners' regions too, and would refuse any other exchange.
         learners = [learner.member for learner in self._list_learners(voter.range_index)]
         for candidate in islice(possible, MAX_CANDIDATE_COUNT):
-            aliases = find_region_aliases([*others, voter.member, *learners, candidate.member])
+            arrival = replace(candidate.member, is_voter=False)
+            aliases = find_region_aliases([*others, voter.member, *learners, arrival])
             spread = Spread(others, aliases)
             before, after = map(spread.list_violations, (voter.member.peer, candidate.member.peer))
             if after <= before:

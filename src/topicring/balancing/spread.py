@@ -51,18 +51,21 @@ def count_possible_groups(peers: Iterable[PeerInfo]) -> int:
     )
 
 
-def find_region_aliases(members: Iterable[Member]) -> dict[str, str]:
-    """Map each region of only one credential to the largest region, unless the voters need it.
+def find_region_aliases(members: Sequence[Member]) -> dict[str, str]:
+    """Map each region of only one learner to the largest region, unless the voters need it.
 
     Otherwise any machine would become a voter by naming a region of its own. The voters need such
-    regions if only with them they can survive the loss of any region.
+    regions if only with them they can survive the loss of any region. A voter's region is never
+    mapped, or the arrival and departure of learners would change how the voters are spread.
     """
     counts = Counter({m.peer.credential_name: m.peer.region for m in members}.values())
     lone_regions = [region for region, count in counts.items() if count == 1]
     capacity = MAX_VOTERS_PER_DOMAIN * (len(counts) - len(lone_regions))
     if not capacity or capacity < VOTER_COUNT <= capacity + len(lone_regions):
         return {}
-    return dict.fromkeys(lone_regions, max(sorted(counts), key=counts.__getitem__))
+    voter_regions = {member.peer.region for member in members if member.is_voter}
+    largest_region = max(sorted(counts), key=counts.__getitem__)
+    return {region: largest_region for region in lone_regions if region not in voter_regions}
 
 
 class Spread:

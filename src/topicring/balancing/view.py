@@ -10,6 +10,7 @@ from topicring.balancing.capacity import (
     AMPLE_CAPACITY_RATIO,
     CapacityModel,
     compute_fair_sizes,
+    list_voters,
 )
 from topicring.balancing.counts import compute_group_size
 from topicring.balancing.spread import count_possible_groups, count_voter_slots
@@ -194,8 +195,26 @@ class RingView:
         return [
             learner
             for learner in self.list_free_learners(donor)
-            if self.capacity_model.compute_capacity(learner.peer) >= min_capacity
+            if self.can_hold(learner.peer, recipient, min_capacity)
         ]
+
+    def can_hold(self, peer: PeerInfo, index: int, min_capacity: float) -> bool:
+        """Return whether `peer` has `min_capacity`, and room for the rows of range `index`.
+
+        Those may need more of its memory or of its disk than average rows do.
+        """
+        model, record = self.capacity_model, self.records[index]
+        if not self.is_constrained:
+            return True
+        if model.compute_capacity(peer) < min_capacity:
+            return False
+        group_count = min(model.count_own_rows(record, list_voters(record)))
+        required_count = min(record.load.descriptor_count, group_count)
+        return min(model.count_own_rows(record, [peer])) >= required_count
+
+    def is_overfull(self, index: int) -> bool:
+        """Return whether range `index` may not fit a peer that it admits for a repair or split."""
+        return self.is_constrained and self._row_sizes[index] > self._required_capacities[index]
 
     def is_idle(self, index: int) -> bool:
         return self.records[index].load.handoff is None
@@ -297,7 +316,8 @@ class RingView:
     @functools.cached_property
     def _founder_capacity(self) -> float:
         """The capacity that VOTER_COUNT learners have."""
-        learners = (m for i in range(len(self.records)) for m in self.list_free_learners(i))
+        indices = (index for index, is_dead in enumerate(self.is_leaderless) if not is_dead)
+        learners = (member for index in indices for member in self.list_free_learners(index))
         capacities = [self.capacity_model.compute_capacity(learner.peer) for learner in learners]
         return sorted([0.0] * VOTER_COUNT + capacities)[-VOTER_COUNT]
 

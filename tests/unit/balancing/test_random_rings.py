@@ -4,7 +4,10 @@ import pytest
 
 from tests.support.balancing.random_rings import find_violation
 
+# Each showed a cause of its own; see journal/balancer-cycles.md.
+REGRESSION_SEEDS = 114, 295, 342, 535, 1149, 1155, 1582, 1780, 2181
 
-@pytest.mark.parametrize("seed", range(24))
+
+@pytest.mark.parametrize("seed", [*range(24), *REGRESSION_SEEDS])
 def test_ring_stops_moving_and_uses_its_capacity(seed):
     assert find_violation(seed) is None

@@ -138,7 +138,7 @@ class Rebalancer:
         if not leaving_count:
             self.handoff_failure = None
         action = await self._plan_action(own, leaving_count)
-        self._reconfigurator.set_unsuitable_names(self._balancer.unsuitable_names)
+        self._reconfigurator.set_suitable_names(self._balancer.suitable_names)
         match action:
             case Shift(target=target, cut=cut):
                 if edge := self._find_edge(own, cut):

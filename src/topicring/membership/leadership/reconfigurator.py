@@ -74,7 +74,9 @@ INELIGIBLE_TRANSFER_DELAY = 2.0
 class Reconfigurator:
     def __init__(self, context: ReplicaContext, range_map: RangeMap, replica: Replica) -> None:
         self._context = context
-        self._unsuitable_names: frozenset[str] = frozenset()
+        self._suitable_names: frozenset[str] | None = frozenset(  # Until the first plan.
+            member.peer.name for member in replica.log.configuration.members if member.is_voter
+        )
         self._range_map = range_map
         self._replica = replica
         self._log = replica.log
@@ -108,6 +110,7 @@ class Reconfigurator:
             member_id: expiry for member_id, expiry in self._leave_expiries.items() if expiry > now
         }
         states, stopping_names = [], self._list_stopping_names()
+        suitable_names = self._suitable_names
         for member in self._log.configuration.members:
             health = self._log.get_member_health(member.id)
             reported = health.reported_impairment
@@ -122,7 +125,7 @@ class Reconfigurator:
                 avoids_leading=member.peer.name in stopping_names
                 or (reported is not None and reported.affects_only_leaders),
                 is_lagging=health.is_lagging,
-                is_unsuitable=member.peer.name in self._unsuitable_names,
+                is_unsuitable=suitable_names is not None and member.peer.name not in suitable_names,
                 is_standby=health.is_standby,
                 is_ready_for_reads=health.is_ready_for_reads,
                 search_rate=health.read_rate + health.read_busy_share / SEARCH_DURATION,
@@ -130,9 +133,9 @@ class Reconfigurator:
             states.append(state)
         return tolerate_saturated_voter(states)
 
-    def set_unsuitable_names(self, names: frozenset[str]) -> None:
-        """The members `names` vote only if no other can, within the limits of the spread."""
-        self._unsuitable_names = names
+    def set_suitable_names(self, names: frozenset[str] | None) -> None:
+        """Other members vote only if none of `names` can, within the limits of the spread."""
+        self._suitable_names = names
 
     async def admit_member(self, request: JoinRequest) -> Configuration:
         member = request.member

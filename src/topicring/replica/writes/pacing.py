@@ -9,11 +9,10 @@ from topicring.protocol.commands import Write
 # takes 10 s or more, and halves it. See journal/bulk-load.md.
 LIMITED_GROWTH_RATE = 0.02
 MIN_LIMITED_ROW_RATE = 4_000
-# A range that is nearly full while others have room always keeps this many seconds to shed rows.
-MIN_FILL_DURATION = 30.0
-# Shares of its capacity a second. One that cannot shed rows must soon get a definite refusal.
-MIN_GROWTH_RATE = 0.0001
-OVERDUE_GROWTH_RATE = 0.005
+# The same for a range that is nearly full while others have room, as a share of its capacity. This
+# leaves it 30 s to shed rows.
+NEARLY_FULL_GROWTH_RATE = 0.005
+MIN_NEARLY_FULL_ROW_RATE = 100
 
 # While a group answers queries, bulk entries get about a tenth of each member's event loop, and
 # arrive one at a time. See journal/event-loop-stalls.md.
@@ -76,9 +75,9 @@ class GrowthLimit(NamedTuple):
 
     def compute_delay(self, stored: RowLoad, added: RowLoad) -> float:
         """Return the seconds by which the `added` rows delay the next bulk write."""
-        if (use := self.compute_use(stored)) > self.max_use:
-            rate = OVERDUE_GROWTH_RATE if self.is_overdue else (1 - use) / MIN_FILL_DURATION
-            return min(MIN_FILL_DURATION, self.compute_use(added) / max(MIN_GROWTH_RATE, rate))
+        if self.compute_use(stored) > self.max_use:
+            delay = self.compute_use(added) / NEARLY_FULL_GROWTH_RATE
+            return min(delay, added.row_count / MIN_NEARLY_FULL_ROW_RATE)
         if self.is_limited:
             return added.row_count / max(
                 MIN_LIMITED_ROW_RATE, LIMITED_GROWTH_RATE * stored.row_count
