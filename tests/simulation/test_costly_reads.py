@@ -11,6 +11,7 @@ from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.runtime import STEP_SLICE_DURATION, SimulatedRuntime
 from tests.support.simulation.script import define_script_test, run_script
 from tests.support.simulation.searches import search_replica
+from topicring.coordinator.admission import estimate_read
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.search.wide_scan import CANDIDATE_DTYPE
 from topicring.index.search.wide_searcher import WideSearch
@@ -149,11 +150,36 @@ async def test_cheap_filter_that_misses_the_cache_waits_for_no_turn(controller):
 @define_script_test(3, request_rate=0)
 async def test_light_client_is_answered_beside_another_clients_cache_misses(controller):
     leader, vector = await prepare_search(controller)
-    query, answer = ClientQuery(vector.tobytes(), 1), None
-    # This client has no read in that backlog, and its own rows are in memory.
+    coordinator, read_times = leader.peer.coordinator, {}
+
+    def miss_cache(replica, request, pending):
+        """Only the heavy client asks for 2 hits."""
+        is_heavy = request.k == 2
+        return ColdReply(None, 0) if is_heavy else search.attempt_search(replica, request, pending)
+
+    def start_endless_read(runtime, _):
+        read_times.setdefault(runtime, runtime.get_time())
+        return asyncio.Future()
+
+    def get_read_delay(runtime):
+        return runtime.get_time() - read_times[runtime] if runtime in read_times else 0.0
+
+    def start_query(client, k):
+        now = leader.peer.runtime.get_time()
+        ticket = coordinator.admission.admit_request(client, estimate_read(k), now)
+        return coordinator.query(ClientQuery(vector.tobytes(), k), 2.0, ticket)
+
+    async def send_queries():
+        heavy_query = asyncio.create_task(start_query("heavy", 2))
+        await asyncio.sleep(0.5)
+        results = await asyncio.gather(start_query("light", 1), heavy_query, return_exceptions=True)
+        return results[0]
+
     with (
-        mock.patch.object(SimulatedRuntime, "get_disk_read_delay", lambda _: 0.2),
-        contextlib.suppress(OverloadedError),
+        mock.patch("topicring.replica.service.attempt_search", miss_cache),
+        mock.patch.object(SimulatedRuntime, "run_disk_read", start_endless_read),
+        mock.patch.object(SimulatedRuntime, "get_disk_read_delay", get_read_delay),
     ):
-        answer = await leader.process.run(leader.peer.coordinator.query(query, 2.0))
-    assert answer, "open bug"
+        answer = await leader.process.run(send_queries())
+    assert not isinstance(answer, OverloadedError), "open bug"
+    assert answer.hits

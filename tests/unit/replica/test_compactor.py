@@ -7,12 +7,15 @@ import numpy as np
 import pytest
 
 from tests.support import tables
+from tests.support.open_bugs import mark_open_bug
 from tests.support.segment_files import use_small_segments
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
+from topicring.model.filters import compile_filter
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
+from topicring.model.query import Query
 from topicring.protocol.commands import Write
 from topicring.replica.compactor import FILTER_MEMORY, Compactor
 from topicring.runtime.memory_budget import MemoryBudget
@@ -190,3 +193,16 @@ async def test_first_costly_filter_starts_the_build_without_a_periodic_check():
     create_compactor(FailingRuntime(), table).request_indexes()
     await run_tasks()
     assert not table.find_unindexed_segment(must_be_large=True)
+
+
+@mark_open_bug("10.454: a busy range builds its large indexes only after its first filter")
+async def test_first_selective_filter_of_a_busy_range_does_not_test_every_row():
+    table = tables.build_table([{"text": "x" * 1000, "n": row} for row in range(9000)])
+    view = table.freeze_view()
+    compactor = Compactor(FailingRuntime(), lambda: table, MemoryFileStore(), None, lambda: True)
+    for _ in range(3):
+        compactor.check_idle_table()
+        await run_tasks()
+    query = Query(bytes(8), 20, filter=compile_filter({"metadata.n": 7}))
+    tables.search_view(view, query, KEY_SPACE)
+    assert view.work < 100_000, "open bug"
