@@ -1,23 +1,19 @@
 """The shipped alerts fire on what real hosts with workers, and real gateways, export."""
 
+import contextlib
 import json
-import shutil
-import subprocess
-import urllib.request
 from pathlib import Path
 
 import pytest
 
+from tests.support.alerts import format_alert, has_samples, needs_promtool
+from tests.support.cluster_commands import VECTOR, is_ready
 from tests.support.host_processes import NAMES, Gateway, Host, run_command
-from tests.support.peer_processes import TIMEOUT, fetch_status
+from tests.support.peer_processes import fetch_status
 from tests.support.waiting import wait_until
-from topicring import LocalCluster
+from topicring import Client, LocalCluster
 
-RULES_PATH = Path(__file__).parents[2] / "deploy" / "topicring.rules.yml"
-
-pytestmark = pytest.mark.skipif(
-    not shutil.which("promtool"), reason="needs Debian's prometheus package"
-)
+pytestmark = needs_promtool
 
 
 @pytest.fixture
@@ -38,33 +34,7 @@ def host(cluster):
         host.stop()
 
 
-@pytest.fixture
-def has_samples(tmp_path):
-    """Tell whether `expression` has a result after 20 minutes of the present metrics at `url`."""
-
-    def has_samples(url, expression):
-        with urllib.request.urlopen(f"{url}/metrics", timeout=TIMEOUT) as response:
-            lines = response.read().decode().splitlines()
-        samples = [line.rsplit(" ", 1) for line in lines if line.startswith("topicring_")]
-        series = [{"series": name, "values": f"{float(value):f}x20"} for name, value in samples]
-        query = f"count({expression}) > bool 0"
-        check = {"expr": query, "eval_time": "20m", "exp_samples": [{"labels": "{}", "value": 1}]}
-        test = {"interval": "1m", "input_series": series, "promql_expr_test": [check]}
-        path = tmp_path / "case.yml"
-        path.write_text(json.dumps({"rule_files": [str(RULES_PATH)], "tests": [test]}))
-        result = subprocess.run(["promtool", "test", "rules", path], capture_output=True, text=True)
-        if result.returncode and "got: nil" not in result.stdout + result.stderr:
-            pytest.fail(result.stdout + result.stderr)
-        return result.returncode == 0
-
-    return has_samples
-
-
-def format_alert(name):
-    return f'ALERTS{{alertstate="firing", alertname="{name}"}}'
-
-
-def test_host_whose_workers_reach_only_each_other_is_isolated(cluster, host, has_samples):
+def test_host_whose_workers_reach_only_each_other_is_isolated(cluster, host):
     alert = format_alert("TopicringPeerIsolated")
     assert not has_samples(host.peer.url, alert)
     for peer in cluster.peers[1:]:
@@ -77,7 +47,7 @@ def test_host_whose_workers_reach_only_each_other_is_isolated(cluster, host, has
     assert [finding["outcome"] for finding in findings if finding["check"] == "links"] == ["failed"]
 
 
-def test_worker_that_cannot_open_its_directory_is_a_fault(host, has_samples):
+def test_worker_that_cannot_open_its_directory_is_a_fault(host):
     alert = format_alert("TopicringPeerFault")
     assert not has_samples(host.peer.url, alert)
     directory = Path(host.peer.data_dir) / "workers" / "2"
@@ -91,7 +61,7 @@ def test_worker_that_cannot_open_its_directory_is_a_fault(host, has_samples):
     assert "renewal.json" in fetch_status(host.peer)["stopped_workers"][NAMES[1]]
 
 
-def test_gateway_raises_the_alerts_of_a_ring_without_a_leader(cluster, has_samples, tmp_path):
+def test_gateway_raises_the_alerts_of_a_ring_without_a_leader(cluster, tmp_path):
     conditions = (
         "topicring_ring_leaderless_ranges > 0",
         "topicring_ring_under_replicated_ranges > 0",
@@ -107,3 +77,40 @@ def test_gateway_raises_the_alerts_of_a_ring_without_a_leader(cluster, has_sampl
     finally:
         gateway.process.kill()
         gateway.process.wait()
+
+
+def test_every_kind_of_process_raises_the_alert_of_a_disputed_range(tmp_path):
+    alert = format_alert("TopicringRangeDisputed")
+    with LocalCluster(6) as cluster, contextlib.ExitStack() as cleanup:
+        with Client(cluster.urls) as client:
+            [learner_name] = client.get_ring().ranges[0].learners
+        learner = cluster.get_peer(learner_name)
+        voters = [peer for peer in cluster.peers if peer is not learner]
+        for peer in voters:
+            cluster.kill_peer(peer.name)
+        wait_until(
+            lambda: not run_command("recover", "--data-dir", learner.data_dir, "--yes").returncode
+        )
+        cluster.kill_peer(learner.name)  # As if it were cut off.
+        for peer in voters:
+            cluster.start_peer(peer.name)
+        wait_until(lambda: all(map(is_ready, voters)))
+        with Client(voters[0].url, token=cluster.token) as client:
+            client.register(VECTOR, "https://data.example/disputed")
+        gateway = Gateway(cluster, tmp_path, "--join", voters[0].address)
+        cleanup.callback(gateway.process.wait)
+        cleanup.callback(gateway.process.kill)
+        wait_until(lambda: is_ready(gateway))
+        assert not has_samples(gateway.url, alert)
+
+        cluster.start_peer(learner.name)
+        for peer in (learner, voters[0], gateway):
+            wait_until(lambda url=peer.url: has_samples(url, alert), interval=0.5)
+        host = Host(cluster)
+        cluster.kill_peer(host.peer.name)
+        host.start("--workers", "2")
+        cleanup.callback(host.stop)
+        worker_fault = f'topicring_fault{{cause="disputed_range", worker="{NAMES[0]}"}}'
+        wait_until(
+            lambda: has_samples(host.peer.url, f"{alert} and on () {worker_fault}"), interval=0.5
+        )

@@ -13,12 +13,11 @@ import pytest
 from click.testing import CliRunner
 from prometheus_client.parser import text_string_to_metric_families
 
+from tests.support.alerts import RULES_PATH
 from tests.support.peer_processes import TIMEOUT, fetch_status
 from tests.support.waiting import wait_until
 from topicring import Client, LocalCluster
 from topicring.cli.serve import serve_peer
-
-RULES_PATH = Path(__file__).parents[2] / "deploy" / "topicring.rules.yml"
 
 
 @pytest.fixture(scope="module")

@@ -45,7 +45,7 @@ def run_command(*arguments):
 class Gateway:
     """It logs every request as slow."""
 
-    def __init__(self, cluster, directory):
+    def __init__(self, cluster, directory, *serve_options):
         self.data_directory, self.log_path = directory / "data", directory / "log"
         credentials_path = directory / "credentials.json"
         options = "--name", "gateway", "--output", credentials_path
@@ -56,6 +56,6 @@ class Gateway:
         self.url = f"http://{address}"
         command = [sys.executable, "-m", "topicring", "serve", "--gateway", "--slow-request-ms=0"]
         command += ["--data-dir", self.data_directory, "--credentials", credentials_path]
-        command += ["--http-listen", address, "--join", cluster.peers[0].address]
+        command += ["--http-listen", address, "--join", cluster.peers[0].address, *serve_options]
         with self.log_path.open("ab") as log_file:
             self.process = subprocess.Popen(command, stderr=log_file)
