@@ -4,15 +4,12 @@ import asyncio
 
 import pytest
 
-from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.recovery_harness import sort_leader_last
 from tests.support.simulation.recovery_steps import restart_nodes
 from topicring.recovery import quarantine
 
 
-@pytest.mark.parametrize(
-    "are_others_restarted", [False, pytest.param(True, marks=mark_open_bug("8.203"))]
-)
+@pytest.mark.parametrize("are_others_restarted", [False, True])
 def test_redundant_copy_of_a_dissolved_group_is_deleted(harness, monkeypatch, are_others_restarted):
     monkeypatch.setattr(quarantine.QuarantineCleaner, "_lacks_space", lambda _: True)
 
@@ -31,5 +28,4 @@ def test_redundant_copy_of_a_dissolved_group_is_deleted(harness, monkeypatch, ar
         stale.start()
         await asyncio.sleep(4 * quarantine.MAX_DELAY)
         assert stale.is_ready
-        has_copy = bool(stale.drive.image.quarantined)
-        assert not has_copy, "open bug"
+        assert not stale.drive.image.quarantined

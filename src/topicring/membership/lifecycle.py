@@ -34,7 +34,7 @@ from topicring.membership.stored_copy import StoredCopy
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import GroupId, MemberId
 from topicring.protocol.membership_messages import FoundRequest, JoinReply, RemovalNotice
-from topicring.protocol.raft_state import Configuration, Lineage, Position, WatermarkEvidence
+from topicring.protocol.raft_state import Configuration, Position, WatermarkEvidence
 from topicring.raft.core.errors import IdExpiredError, StateRollbackError
 from topicring.raft.core.forks import ForkLostError, RivalForkError
 from topicring.raft.driver.snapshots import ReloadRequiredError
@@ -56,7 +56,6 @@ from topicring.storage.files import Content
 
 logger = logging.getLogger(__name__)
 
-MAX_DISSOLVED_GROUPS = 16
 FIRST_JOIN_DELAY = 0.1
 MAX_JOIN_DELAY = 3.0
 DISK_RETRY_DELAY = 20.0
@@ -73,8 +72,6 @@ class MembershipLifecycle:
     def __init__(self, context: ReplicaContext, gossip: Gossip, service: ReplicaService) -> None:
         self._state: LifecycleState = Unassigned()
         self.fences = FenceSet(context.endpoint, gossip, self._handle_new_fence)
-        # Lets a member that missed the end of its group learn of it from any other.
-        self.dissolved_groups: dict[GroupId, Lineage | None] = {}
         # Frees a closed replica, which would otherwise count against the next one.
         self.release_memory: Callable[[], Awaitable[None]] | None = None
         self._context = context
@@ -408,9 +405,7 @@ class MembershipLifecycle:
         if replica.space.is_over_limit or replica.log.cannot_hold_copy:
             self._joiner.record_overflow(group_id)
         if notice.member_id is None:
-            self.dissolved_groups[group_id] = notice.lineage
-            if len(self.dissolved_groups) > MAX_DISSOLVED_GROUPS:
-                del self.dissolved_groups[next(iter(self.dissolved_groups))]
+            self.tombstones.add_dissolved_group(group_id, notice.lineage)
         self._joiner.next_group_id = notice.next_group_id
         is_redundant = membership.is_copy_redundant
         if is_redundant and not await self.retention.confirm_capture_redundant(replica):
@@ -471,7 +466,7 @@ class MembershipLifecycle:
     async def _request_admission(self) -> tuple[Identity, JoinReply] | DiskFailedError | None:
         """Return a disk failure for the main loop, because a task that raises ends the peer."""
         try:
-            return await self._joiner.request_admission(self.dissolved_groups)
+            return await self._joiner.request_admission(self.tombstones.dissolved_groups)
         except DiskFailedError as error:
             return error
 

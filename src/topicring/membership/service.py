@@ -171,7 +171,7 @@ class MembershipService:
     async def _handle_member_status(
         self, request: membership_messages.MemberStatusRequest, sender: Sender
     ) -> MemberStatusReply | Redirect:
-        group_id, dissolved_groups = request.group_id, self._membership.dissolved_groups
+        group_id, dissolved_groups = request.group_id, self._membership.tombstones.dissolved_groups
         if group_id in dissolved_groups:
             return MemberStatusReply(MemberStatus.REMOVED, dissolved_groups[group_id])
         leader, replica = self._get_leader(group_id), self._replicas.get_replica(group_id)
