@@ -7,5 +7,5 @@
   are started again, are exempt, so a request cannot end a peer. Restarting each task was rejected, because it may have stopped halfway through a change of state.
   A brief shortage must not end the peer either: host measurements keep their last value without a descriptor, which also keeps `--max-memory` in force,
   and root updates that cannot be applied wait for a later gossip round.
-- **Cost.** A peer without a supervisor stays down after such a failure. An exception in a timer callback is still only logged.
+- **Cost.** A peer without a supervisor stays down after such a failure. For callbacks, see [10.537](bug-10.537-failed-timer-only-logged.md).
 - **Tests.** `test_peer_exits_with_the_reason_if_a_background_task_fails`, `test_measurement_keeps_its_value_without_a_free_file_descriptor`.

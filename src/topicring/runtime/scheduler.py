@@ -17,6 +17,7 @@ from typing import Any, TypeVar
 
 from topicring.model.errors import OverloadedError
 from topicring.model.stepwise import Steps
+from topicring.runtime.tasks import mark_critical
 
 T = TypeVar("T")
 
@@ -146,6 +147,7 @@ class FairScheduler:
         else:
             self._is_busy = False
 
+    @mark_critical
     def _grant_turn(self) -> None:
         waiters = [(waiter, job) for waiter, job in self._waiters.items() if not waiter.done()]
         if not waiters:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
@@ -73,6 +74,25 @@ class TaskSet:
                     "is_critical": self._is_critical,
                 }
             )
+
+
+def mark_critical(callback: Callable[[T], None]) -> Callable[[T], None]:
+    """Decorate a method that the loop calls, and that nothing would schedule again after a failure.
+
+    The peer then exits, as for a critical task. So the method must run no request's own code.
+    """
+
+    @functools.wraps(callback)
+    def run_callback(owner: T) -> None:
+        try:
+            callback(owner)
+        except Exception as error:
+            message = f"the callback {callback.__qualname__} failed"
+            asyncio.get_running_loop().call_exception_handler(
+                {"message": message, "exception": error, "is_critical": True}
+            )
+
+    return run_callback
 
 
 class Signal:

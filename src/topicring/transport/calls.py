@@ -10,6 +10,7 @@ import msgspec
 from topicring.model.errors import TopicringError
 from topicring.protocol.method import Method, NotSentError
 from topicring.runtime.environment import Runtime
+from topicring.runtime.tasks import mark_critical
 
 # Bounds how often the table is scanned while many calls expire; a timeout is late by at most this.
 TIMER_RESOLUTION = 0.005
@@ -109,6 +110,7 @@ class CallTable:
         self._timer = asyncio.get_running_loop().call_later(delay, self._expire_calls)
         self._timer_deadline = deadline
 
+    @mark_critical
     def _expire_calls(self) -> None:
         self.cancel_timer()
         now = self._runtime.get_time()

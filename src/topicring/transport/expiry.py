@@ -4,6 +4,8 @@ import asyncio
 import math
 from collections.abc import Callable
 
+from topicring.runtime.tasks import mark_critical
+
 
 class ExpiryTimer:
     """One timer for all connections.
@@ -32,6 +34,7 @@ class ExpiryTimer:
         self._timer_deadline = deadline
         self._timer = asyncio.get_running_loop().call_at(deadline, self._run_due_callbacks)
 
+    @mark_critical
     def _run_due_callbacks(self) -> None:
         loop = asyncio.get_running_loop()
         due_time = max(self._timer_deadline, loop.time())

@@ -13,6 +13,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from topicring.runtime.overload import OverloadMonitor
+from topicring.runtime.tasks import mark_critical
 from topicring.server.http.responses import RETRY_AFTER_SECONDS, BackoffError
 
 CHECK_PERIOD = 0.05
@@ -126,6 +127,7 @@ class ReadWindow:
             if not connection.has_unacknowledged_bytes():
                 self.discard_read(connection)
 
+    @mark_critical
     def _poll_connections(self) -> None:
         """A client's newest read starts first, so that the answers in an overload stay fast."""
         self._was_full |= bool(self._waiters)
