@@ -700,3 +700,55 @@ def test_list_of_peers_stays_marked_as_outdated_while_it_is_filtered(page):
     expect(page.locator("#peer-counts")).to_contain_text("outdated")
     page.locator("#peer-filter").fill("a")
     assert "outdated" in page.locator("#peer-counts").text_content()
+
+
+def test_keyboard_focus_survives_the_removal_of_a_selection(page, server, publish_values):
+    publish_values("a", "a", "b")
+    search_conditions(page, server, [])
+    get_facet_values(page).first.press("Enter")
+    expect_titles(page, '"a"', '"a"')
+    page.locator("#selections button").press("Enter")
+    expect_titles(page, '"a"', '"a"', '"b"')
+    expect(page.locator("#search")).to_be_focused()
+
+
+def test_long_values_that_differ_at_the_end_can_be_told_apart(page, server, publish_values):
+    page.set_viewport_size({"width": 360, "height": 640})
+    values = [f"https://data.test/{'long/' * 7}{name}" for name in ("first", "second")]
+    publish_values(*values, *values)
+    search_conditions(page, server, [])
+    expect(get_facet_values(page)).to_have_text([f"{value} 2" for value in values])
+    script = "parts => parts.every((part) => part.scrollWidth <= part.clientWidth)"
+    assert get_facet_values(page).locator(":scope > *").evaluate_all(script)
+    assert page.evaluate("document.documentElement.scrollWidth") == 360
+
+
+def measure_contrast(text, background):
+    """Return the ratio of WCAG 2 between the colours of two elements."""
+
+    def measure_luminance(element, name):
+        colour = element.evaluate(f"element => getComputedStyle(element).{name}")
+        channels = [int(part) / 255 for part in re.fullmatch(r"rgb\((.*)\)", colour)[1].split(",")]
+        linear = [c / 12.92 if c <= 0.04045 else ((c + 0.055) / 1.055) ** 2.4 for c in channels]
+        return 0.2126 * linear[0] + 0.7152 * linear[1] + 0.0722 * linear[2] + 0.05
+
+    luminances = measure_luminance(text, "color"), measure_luminance(background, "backgroundColor")
+    return max(luminances) / min(luminances)
+
+
+@pytest.mark.parametrize("scheme", ["light", "dark"])
+def test_phone_shows_a_selection_that_carries_over(page, server, publish_values, scheme):
+    page.set_viewport_size({"width": 360, "height": 640})
+    page.emulate_media(color_scheme=scheme)
+    publish_values("a", "a", "b")
+    search_conditions(page, server, [])
+    get_facet_values(page).first.click()
+    expect_titles(page, '"a"', '"a"')
+    with page.expect_request(lambda request: '"fields"' in (request.post_data or "")):
+        search_vector(page, "0 1 0")
+    expect(page.locator("#facets")).to_have_attribute("aria-busy", "false")
+    expect(page.locator("#results li").first).to_be_in_viewport()
+    expect(page.locator("#selections button")).to_be_in_viewport()
+    button = get_facet_values(page).first
+    assert button.bounding_box()["height"] >= 24
+    assert measure_contrast(button.locator(".muted"), button) >= 4.5

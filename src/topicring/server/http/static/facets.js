@@ -21,16 +21,17 @@ export function listSelections(parameters) {
   });
 }
 
+// They stand above the list, because on a phone the form is then off screen.
 export function showSelections(texts) {
+  getElement("selection-inputs").replaceChildren(
+    ...texts.map((text) => createElement("input", { type: "hidden", name: "facet", value: text })));
   getElement("selections").replaceChildren(...texts.map((text) => {
     const onclick = () => {
       submitSelections(texts.filter((other) => other !== text));
       getElement("search").focus({ preventScroll: true }); // This button is gone.
     };
-    return createElement("span", {},
-      createElement("input", { type: "hidden", name: "facet", value: text }),
-      createElement("button", { type: "button", className: "small", title: "Remove", onclick },
-        `${describeSelection(text)} ×`));
+    return createElement("button", { type: "button", className: "small", title: "Remove", onclick },
+      `${describeSelection(text)} ×`);
   }));
 }
 
