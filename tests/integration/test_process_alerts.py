@@ -32,6 +32,7 @@ from tests.support.peer_processes import TIMEOUT, fetch_status
 from tests.support.trust_commands import run_command
 from tests.support.waiting import wait_until
 from topicring import LocalCluster
+from topicring.server.pid_file import wait_for_exit
 from topicring.trust.authority import Authority
 
 pytestmark = needs_promtool
@@ -59,11 +60,9 @@ class Target:
     def kill(self):
         if self.process and self.process.returncode is None:
             workers = psutil.Process(self.process.pid).children()
-            for worker in workers:  # The supervisor reaps them, so their locks are free.
-                worker.kill()
-            wait_until(lambda: not any(worker.is_running() for worker in workers))
             self.process.kill()
             self.process.wait()
+            assert not wait_for_exit(workers, TIMEOUT)
 
     def list_statuses(self):
         status = fetch_status(self)

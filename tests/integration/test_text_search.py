@@ -109,14 +109,18 @@ async def test_every_interface_returns_the_models_own_nearest(
 def test_export_moves_to_a_refitted_exchange_with_the_same_encoder(
     cluster, client, run_command, tmp_path
 ):
-    catalog = write_catalog(tmp_path / "catalog.csv", list_text_rows()[:MIN_SAMPLE_ROWS])
-    run_command("import", catalog, *TEXT_OPTIONS)
+    rows = list_text_rows()[:MIN_SAMPLE_ROWS]
+    run_command("import", write_catalog(tmp_path / "catalog.csv", rows), *TEXT_OPTIONS)
     export_path, text = str(tmp_path / "export.parquet"), "how fast are the glaciers melting"
     run_command("export", "--output", export_path)
     with LocalCluster(3, encoder=cluster.exchange_dir, sample=export_path) as refitted:
         run_command("import", export_path, "--url", refitted.urls[0], "--token", refitted.token)
         with Client(refitted.urls) as new_client:
             assert new_client.get_exchange().encoder == client.get_exchange().encoder
+            assert list_ids(new_client).keys() == {row[0] for row in rows}
+            for source, *cells in rows[:10]:
+                hits = new_client.query(text="\n".join(cells), k=10).results
+                assert source in [hit.source for hit in hits]
             old_hits, new_hits = (c.query(text=text).results for c in (client, new_client))
     assert [hit.source for hit in new_hits] == [hit.source for hit in old_hits]
     with pytest.raises(InvalidRequestError, match="as in the exchange"):

@@ -99,12 +99,14 @@ class RecoveryHarness:
     async def register_rows(self, row_count):
         assert await self.client.send_write(self.create_registration(row_count))
 
-    def request_handoff(self, source, target, is_merge=False):
-        """Move half of the rows of `source`, or all of them, to the adjacent `target`."""
+    def request_handoff(self, source, target, is_merge=False, share=0.5):
+        """Move `share` of the rows of `source`, or all of them, to the adjacent `target`."""
         own, record = (get_replica(nodes[-1]).build_record() for nodes in (source, target))
         keys = get_keys(source[-1], own.interval)
-        start, middle, end = own.interval.start, keys[len(keys) // 2], own.interval.end
-        edge = Interval(middle, end) if record.interval.start == end else Interval(start, middle)
+        start, end = own.interval.start, own.interval.end
+        is_upper = record.interval.start == end
+        middle = keys[int(len(keys) * (1 - share if is_upper else share))]
+        edge = Interval(middle, end) if is_upper else Interval(start, middle)
         self._requested_handoffs[own.group_id] = record, own.interval if is_merge else edge
 
     def destroy_nodes(self, nodes, group_id=None):

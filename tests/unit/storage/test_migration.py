@@ -5,11 +5,20 @@ import errno
 import random
 import shutil
 import sqlite3
+import tracemalloc
 from unittest import mock
 
 import pytest
 
-from tests.support.storage import LEGACY_DIRECTORY, convert_to_files, describe_replica, open_disk
+from tests.support.open_bugs import mark_open_bug
+from tests.support.storage import (
+    LEGACY_DIRECTORY,
+    build_entries,
+    convert_to_files,
+    create_replica,
+    describe_replica,
+    open_disk,
+)
 from tests.support.transport import limit_memory_growth
 from topicring.storage.errors import (
     CorruptDataError,
@@ -129,3 +138,21 @@ async def test_read_error_is_not_corruption(tmp_path, data_directory, is_persist
                 ):
                     await disk.load()
             assert describe_replica(await disk.load()) == expected
+
+
+@mark_open_bug("10.539: a start holds all entries of its log at once")
+async def test_start_holds_only_a_part_of_a_long_log(tmp_path):
+    entry_count, entry_bytes = 16, 1 << 20
+    async with open_disk(tmp_path) as disk:
+        hard_state, _, entries = await create_replica(disk)
+        start = entries[-1].index + 1
+        await disk.append(
+            hard_state, build_entries(start, start + entry_count, hard_state.term, entry_bytes)
+        )
+        tracemalloc.start()
+        try:
+            await disk.load()
+            _, peak_bytes = tracemalloc.get_traced_memory()
+        finally:
+            tracemalloc.stop()
+    assert peak_bytes < entry_count * entry_bytes // 2, "open bug"
