@@ -5,7 +5,6 @@ from unittest import mock
 
 import pytest
 
-from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.limit_steps import get_size, remove_limits
 from tests.support.simulation.runtime import SimulatedRuntime
 from tests.support.simulation.script import define_script_test, run_script
@@ -82,10 +81,7 @@ def test_voter_with_a_small_disk_catches_up_with_a_long_log_after_a_power_cut():
     restart_beside_old_copy("disk", later_write_count=140)
 
 
-@pytest.mark.parametrize(
-    "has_log",
-    [False, pytest.param(True, marks=mark_open_bug("10.414: only a snapshot leads to a discard"))],
-)
+@pytest.mark.parametrize("has_log", [False, True])
 def test_needed_voter_with_a_full_disk_catches_up_with_a_range_that_has_shrunk(has_log):
     async def restart_with_full_disk(controller):
         leader, node, _, *stopped = controller.get_voters(controller.get_group_ids()[0])
@@ -106,7 +102,7 @@ def test_needed_voter_with_a_full_disk_catches_up_with_a_range_that_has_shrunk(h
         node.drive.capacity_bytes = node.drive.image.count_bytes() + 100_000
         node.start()
         await asyncio.sleep(90)
-        assert node.is_ready, "open bug"
+        assert node.is_ready
         remove_limits(controller.exchange)
         for member in stopped:
             member.start()

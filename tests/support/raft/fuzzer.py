@@ -656,6 +656,23 @@ class DiscardFuzzer(Fuzzer):
         super()._check_liveness()
 
 
+class FullDiskFuzzer(DiscardFuzzer):
+    """Members also lack the room for missed entries, and may then discard their copies."""
+
+    def _start_admitted_members(self):
+        super()._start_admitted_members()
+        for server in self.group.running:
+            if self._rng.random() < 0.2:
+                server.local.free_log_bytes = self._rng.choice([0, 0, 10, 1 << 30])
+            self.group.counters["refused_entries"] += server.node.follower._refused_bytes > 0
+
+    def _check_liveness(self):
+        self._start_admitted_members = super()._start_admitted_members
+        for server in self.group.running:
+            server.local.free_log_bytes = 1 << 30
+        super()._check_liveness()
+
+
 class StandbyFuzzer(StreamFuzzer):
     """Members enter and leave standby, and get reads, in each of the three lease modes."""
 

@@ -29,6 +29,7 @@ class Follower:
         self._local = local
         self.needs_snapshot = False
         self._superseded_position: Position | None = None  # Of the log, when that was proven.
+        self._refused_bytes = 0  # Of the last missed entries, if they did not fit on the disk.
         self.reply_deadline = math.inf
         self.sync_index = 0  # The leader waits for this member's disk up to this index.
         self._leader_id: MemberId | None = None  # Unlike local.leader_id, survives a timeout.
@@ -156,7 +157,11 @@ class Follower:
             self._check_conflict(append, index)
             self.reply_deadline = now
             return
-        if log.has_entry(append.previous_index, append.previous_term):
+        is_behind = rules.is_copy_superseded(log, log.last_index + 1, append.acknowledged_index)
+        if is_behind and not self._reserve_disk_space(append.previous_index, append.entries):
+            # A new copy may fit in place of this one, although the log does not fit beside it.
+            self.needs_snapshot, self._superseded_position = True, log.last_position
+        elif log.has_entry(append.previous_index, append.previous_term):
             self._append_entries(append.entries)
             matched_index = append.previous_index + len(append.entries)
             self._match_index = max(self._match_index, matched_index)
@@ -209,6 +214,8 @@ class Follower:
         for entry in entries:
             if log.has_other_digest(entry.index, entry.term, entry.digest):
                 raise StateRollbackError((entry.term, entry.index))
+        if not self._reserve_disk_space(previous_index, entries):
+            return False
         self._append_entries(entries)
         self._match_index = max(self._match_index, entries[-1].index)
         log.commit_index = entries[-1].index
@@ -216,7 +223,7 @@ class Follower:
 
     def handle_snapshot(self, now: float) -> None:
         self._match_index = self._local.log.commit_index
-        self.needs_snapshot = False
+        self.needs_snapshot, self._refused_bytes = False, 0
         self.reply_deadline = now
         self._read_configuration()
 
@@ -367,6 +374,18 @@ class Follower:
         term = self._local.log.get_term(index)
         if term != append.term and self.get_committed_index() < index <= append.commit_index:
             raise StateRollbackError((term, index))
+
+    def _reserve_disk_space(self, previous_index: int, entries: tuple[Entry, ...]) -> bool:
+        """Return False if missed `entries` do not fit, and from then on until they would."""
+        local = self._local
+        if previous_index > local.log.last_index or not entries:
+            return self._refused_bytes <= local.free_log_bytes
+        byte_count = sum(len(entry.command) for entry in entries)
+        if byte_count > local.free_log_bytes:
+            self._refused_bytes = byte_count
+            return False
+        self._refused_bytes, local.free_log_bytes = 0, local.free_log_bytes - byte_count
+        return True
 
     def _append_entries(self, entries: tuple[Entry, ...]) -> None:
         log = self._local.log

@@ -87,6 +87,7 @@ class LocalState:
         self.heartbeat_interval = timing.heartbeat_interval
         self.trim_index = 0
         self.retention_bytes = 16 << 20  # Of applied entries in memory. The driver sets it.
+        self.free_log_bytes = math.inf  # Of disk space for missed entries. The driver sets it.
         self.read_rate = self.read_busy_share = 0.0
         self.read_at = -math.inf  # When a read last needed entries or commits from the leader.
         # As in the newest append that this member has received or sent.

@@ -33,6 +33,7 @@ _SCRUB_SHARE = _SCRUB_PERIOD / (6 * 3600)
 # A start begins a new pass. This one takes 30 minutes, so that frequent restarts hide no file.
 _FIRST_PASS_SCRUB_COUNT = 30
 _DAMAGE_CHECK_PERIOD = 1.0
+_DISCARD_MARGIN_SHARE = 1 / 32  # Missed entries leave this much free, for the writes of a discard.
 _REPAIR_RETRY_DELAY = 20.0
 _REPAIR_APPLY_TIMEOUT = 10.0
 
@@ -85,7 +86,13 @@ class SnapshotManager:
 
     def record_space(self, space: DiskSpace, is_job_running: bool) -> bool:
         """Return whether a job may be due."""
-        self._space = space
+        self._space, log = space, self._node.local.log
+        # If no snapshot would fit in place of the copy either, only the log can still help.
+        downloader = self.downloader
+        is_log_needed = downloader.lacks_capacity and not downloader.is_blocked_by_old_copy
+        free_bytes = space.free_bytes - _DISCARD_MARGIN_SHARE * space.margin_bytes
+        free_bytes -= log.count_bytes(log.synced_index, log.last_index)
+        self._node.local.free_log_bytes = math.inf if is_log_needed else max(free_bytes, 0)
         self.entry_source.limit_old_logs(space)
         # A job's own files must not call for the next checkpoint.
         is_low = self._schedule.record_space(None if is_job_running else space)

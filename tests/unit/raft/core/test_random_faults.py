@@ -7,6 +7,7 @@ from tests.support.raft.fuzzer import (
     ClockFuzzer,
     ConfirmationFuzzer,
     DiscardFuzzer,
+    FullDiskFuzzer,
     Fuzzer,
     QuorumSnapshotFuzzer,
     ResignationFuzzer,
@@ -64,6 +65,11 @@ def test_deferrable_entries_commit_no_write_on_two_disks():
 
 def test_discarded_copies_lose_no_acknowledged_entry():
     assert run_live_seeds(range(1, 40, 2), DiscardFuzzer)["discarded_copies"] > 10
+
+
+def test_members_without_room_for_missed_entries_lose_no_acknowledged_entry():
+    counters = run_live_seeds(range(1, 40, 2), FullDiskFuzzer)
+    assert min(counters["refused_entries"], counters["discarded_copies"]) > 10
 
 
 def test_faulty_clocks_cause_no_stale_lease():
