@@ -55,3 +55,8 @@ All 3,996 peers stopped at once and started on the newer code. Half of the hosts
 2. **Beyond the limit, queries wait too long before one is refused.** At twice the crowd, the ring answers 8,200 a second in time, where it can answer at least 9,800. With the newer code, the median swings between 170 and 800 ms every 4 s.
 3. **The load is at 320,000 rows a second,** against a target of 400,000, with the mean host 42% idle. It waits for the slowest members, and each copy writes 2.5 KB to disk for each row. The newer code was not loaded at this size.
 4. **The network emulation takes a third of the hosts' CPU,** so the ring's limit on real hosts is higher by an unknown amount.
+
+## A second question: are crowds now served worse than by 0.6.0?
+
+The runs above are single, and 0.6.0 has no standby members to call up. A quarter of the hosts, 1,008 peers in 50 groups of 20, is the smallest ring with those groups on separate machines.
+Two rings, one of each build, share the hosts and run alternately.
