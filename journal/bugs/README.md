@@ -533,3 +533,17 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.401 [A standby member that is cut off stays ready for longer (open)](bug-10.401-isolated-standby-stays-ready.md)
 - 10.402 [No leader while only one voter, with a shorter log, reaches the others](bug-10.402-star-partition-has-no-leader.md)
 - 10.403 [Near saturation, a ring with standby members refuses more queries](bug-10.403-saturated-readers-refuse-queries.md)
+- 10.410 [`outcome_unknown` instead of `clock_skew` just after a clock correction](bug-10.410-unknown-outcome-instead-of-clock-skew.md)
+- 10.411 [A leader whose round trips took over half a second never handed over](bug-10.411-leader-with-long-delay-stays.md)
+- 10.412 [No ring forms if most founders are paused just after their offers](bug-10.412-founders-paused-after-their-offers.md)
+- 10.414 [A lagging voter fills its disk with the leader's log, although a new copy would fit](bug-10.414-lagging-voter-fills-its-disk.md)
+- 10.450 [A batch delayed other clients' filters at the entry peer](bug-10.450-batch-holds-admission-window.md)
+- 10.451 [The clients gave up before a peer had loaded its encoder](bug-10.451-first-text-query-times-out.md)
+- 10.452 [Filtered queries did not recover from an overload of the disk](bug-10.452-filters-collapse-on-slow-disk.md)
+- 10.453 [One client's cache misses get every client refused](bug-10.453-disk-backlog-refuses-light-client.md)
+- 10.470 [TLS handshakes turn a burst into a lasting outage](bug-10.470-handshakes-sustain-overload.md)
+- 10.471 [Merges and checkpoints delay the log's syncs on a shared disk](bug-10.471-merges-delay-log-syncs.md)
+- 10.472 [Retried reads sustain and outlast an overload](bug-10.472-read-retries-outlast-overload.md)
+- 10.473 [Queries that wait for a disk sustain its overload](bug-10.473-cold-reads-sustain-overload.md)
+- 10.474 [A leader hands over when clients fill its link](bug-10.474-reads-cause-handover.md)
+- 10.475 [Overdue writes share no entry, and so deepen an overload](bug-10.475-overdue-writes-share-no-entry.md)
