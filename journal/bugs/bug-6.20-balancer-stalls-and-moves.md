@@ -20,8 +20,16 @@ none after it. The test uses a seed that fails without the fix.
 A wait of 90 s instead of 15 s for every group with 4 live members was dropped: it failed two tests of repair, and leaves a group without a fifth
 copy 75 s longer after a real loss. The wait now applies only if the voter announced its stop to the leader, as it does on SIGTERM.
 
-**Cost and limit.** A peer that is stopped for good, or closes its replica for a failed disk, delays the merge by as much. A group that misses two members, or
-whose leader changes meanwhile, still merges after 15 s.
+**Cost and limit.** A peer that is stopped for good, or closes its replica for a failed disk, delays the merge by as much. A group whose leader changes
+meanwhile still merges after 15 s.
+
+## Two stopped voters, or a lost region, merged ranges: fixed
+
+The wait of 90 s now applies if all missing voters have announced their stop. A group that lacks only members of a lost region waits for 5 minutes. A region is lost if over half of
+its peers, and at least 5, are missing; "all of them" would wait for the slowest record. The 10 minutes of a lost host would exceed the simulator's limit for convergence.
+
+**Cost.** Such a group has 3 or 4 copies for that long, and with 3, one more failure stops its writes. A crash of a few peers still causes a merge after 15 s, as the repair that it is.
+The run with a region cut off at full size was not repeated.
 
 **Tests.** `tests/simulation/test_unneeded_moves.py`.
 

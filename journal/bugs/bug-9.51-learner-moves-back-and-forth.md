@@ -7,7 +7,6 @@
 - **Fix.** Both rules name the learners that may move, and a move for a region must not worsen the spread.
 - **Measured.** In the ring model, with 10 to 22 unequal peers and random hosts, regions and institutions, 6 of 160 rings never settled, 5 of them for this cause.
   Afterwards 5 of 500 took over 300 s; with capacities that are only published, as in the simulator, 0 of 500 did.
-- **Open.** Of those 5, one exchanged voters for 500 s. In the other 4, one or more learners were sent to a range that exceeded its own voters' capacity, and returned every 20 to 70 s.
-  The balancer accepts a learner with 90% of the group's capacity; the model's joiner, like the real one, requires room for the range. It was not tried on real peers.
-- **Test.** `test_region_move_does_not_undo_a_move_for_the_spread`. For the open part, `test_learner_is_not_sent_repeatedly_to_a_range_that_it_cannot_hold`, an expected failure.
-  It passes if `min_member_capacities` is at least the range's size.
+- **A second cause.** Learners with 90% of a group's capacity were sent to a range that had outgrown its smallest voter, and returned every 20 to 70 s. A learner must now hold the range's own rows.
+  For a repair or a split, it suffices to be as large as 3 of its voters, because published capacities are too low by 9% or more. Voters that were exchanged for ever are [10.490](bug-10.490-learner-changes-spread-of-voters.md).
+- **Tests.** `test_region_move_does_not_undo_a_move_for_the_spread`; `test_learner_is_not_sent_repeatedly_to_a_range_that_it_cannot_hold`.

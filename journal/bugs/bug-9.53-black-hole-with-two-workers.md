@@ -10,6 +10,8 @@
 - **Wrong guess.** The holds that end with a heartbeat (327e2e5f), or the immediate retry after an election (f0fa9642). In the seed's trace, the write waits in no hold, and no attempt ends with `DeadlinePassed`.
   The new second is that of f5c686af, which [saves the probes during a hold](../write-batching.md).
 - **Fix.** That of [10.320](bug-10.320-late-probe-of-bulk-write.md) removed the new second. The stall is now 9.4 to 9.5 s under 8 seeds, against the limit of 10 s, and the three waits remain. It was not run on real processes.
+- **A second fix.** The seed failed again later, by 0.2 s. For its first 7 s, a leader now renews no lease on a host where a member reports a black hole. That removes the third wait, and the seed passes.
+  If an entry has blocked the link of that report, the wait remains: the script below then took 9.2 s, in 2 of 6 seeds, and under 8 s in the others.
 - **Test.** `tests/simulation/test_black_hole_workers.py`.
 
 That script's stall under 16 seeds, as minimum / median / maximum in virtual seconds:
@@ -28,4 +30,3 @@ and 2.9 / 5.1 / 8.1 s with `hold_duration` 0.
 |---|---|
 | Probe during a hold again | It leaves all three waits, with a margin of 0.4 s, and costs an estimated 0.45 cores at 1,000 peers. |
 | Probe during a hold only if bytes are unacknowledged | Not tried. It would leave the same margin. |
-| Renew no lease on a host where a member reports a black hole | Not tried. It would remove the third wait, but only if the successor gets that report, which a blocked link prevents. |

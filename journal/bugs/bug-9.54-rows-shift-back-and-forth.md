@@ -1,4 +1,4 @@
-# 9.54: two nearly full ranges shift the same rows back and forth (open)
+# 9.54: two nearly full ranges shift the same rows back and forth
 
 - **Found by** seed 1000520 on 93a9de11: 20 unequal peers, in 3 ranges where there should be 4. No checker reported a loss or a wrong answer.
 - **Symptom.** 177 rows crossed one boundary every 3 s, from second 137 until the run ended at second 727. The fourth range never formed.
@@ -12,7 +12,5 @@
   |---|---|---|---|---|
   | 2,899, 1,770, 1,575 | 3,517, 1,364, 1,364 | 5, 8, 7 | 1, 1, 2 | 135 rows, from the second range to the third |
   | 2,899, 1,593, 1,752 | The same | The same | 1, 2, 1 | 252 rows, from the third range to the second |
-- **Test.** `tests/unit/balancing/test_awaited_split.py` is expected to fail.
-- **Remedy.** In replays of the seed, 3 or 5 new peers ended the cycle, and 1 did not.
-- **A possible fix.** `_compute_excess` returns 0 for a range that is over 60% full and lacks the members for its split. Enabled during the cycle, that made the seed pass.
-  It was not taken, because it changes the plans of bulk loads on unequal peers, which were not measured with it.
+- **Fix.** Where capacities matter, flows count on no split that lacks its members, and such a range shifts meanwhile. That replaces both rules.
+- **Test.** `tests/unit/balancing/test_awaited_split.py`. The seed passes.

@@ -135,7 +135,11 @@ def plan_ranges(
     plan = RangePlan([1] * len(view.records))
     is_stalled = [record.group_id in stalled_ids for record in view.records]
     indices = range(len(view.records))
-    available = [index for index in indices if view.is_idle(index) and not is_stalled[index]]
+    available = [  # For merges, on whose completion the flows count.
+        index
+        for index in indices
+        if view.is_idle(index) and not (is_stalled[index] or view.is_leaderless[index])
+    ]
     budget = limits.handoff_budget
     _add_pieces(view, plan, stalled_ids, min(budget, limits.min_count - view.range_count))
     budget -= sum(plan.piece_counts) - len(plan.piece_counts)

@@ -208,8 +208,8 @@ class RingView:
             return True
         if model.compute_capacity(peer) < min_capacity:
             return False
-        group_count = min(model.count_own_rows(record, list_voters(record)))
-        required_count = min(record.load.descriptor_count, group_count)
+        row_counts = (min(model.count_own_rows(record, [voter])) for voter in list_voters(record))
+        required_count = _limit_to_voters(record.load.descriptor_count, row_counts)
         return min(model.count_own_rows(record, [peer])) >= required_count
 
     def is_overfull(self, index: int) -> bool:
@@ -305,13 +305,11 @@ class RingView:
 
     @functools.cached_property
     def _required_capacities(self) -> list[float]:
-        """A peer joins only a range that fits it, as each does on COPY_COUNT of its voters."""
-        compute_capacity, capacities = self.capacity_model.compute_capacity, []
-        for record, size in zip(self.records, self._row_sizes, strict=True):
-            voters = (member.peer for member in record.members if member.is_voter)
-            largest = sorted(map(compute_capacity, voters), reverse=True)[:COPY_COUNT]
-            capacities.append(min([size, *largest]))
-        return capacities
+        """A peer joins only a range that fits it."""
+        return [
+            _limit_to_voters(size, map(self.capacity_model.compute_capacity, list_voters(record)))
+            for record, size in zip(self.records, self._row_sizes, strict=True)
+        ]
 
     @functools.cached_property
     def _founder_capacity(self) -> float:
@@ -350,6 +348,11 @@ class RingView:
         It rises from 0 at a third of `write_limit` to 1 at half, or merges would undo write splits.
         """
         return min(1.0, max(0.0, 6 * write_rate / self.write_limit - 2))
+
+
+def _limit_to_voters(size: float, capacities: Iterable[float]) -> float:
+    """Published capacities are too low: a range certainly fits its COPY_COUNT largest voters."""
+    return min([size, *sorted(capacities, reverse=True)[:COPY_COUNT]])
 
 
 def _list_eligible_peers(record: RangeRecord) -> list[PeerInfo]:

@@ -152,6 +152,13 @@ def test_shifts_do_not_cross_a_stalled_group():
     assert {source: target for source, (target, _) in shifts.items()} == {2: 1, 1: 0}
 
 
+def test_shifts_between_other_ranges_do_not_rely_on_a_group_that_has_stalled():
+    records = build_ring([13_000, 13_000, 4_000])
+    view = RingView(MANIFEST, {record.group_id: record for record in records})
+    assert plan_ranges(view, SHIFTS_ONLY, ()).shifts.keys() == {0, 1}
+    assert plan_ranges(view, SHIFTS_ONLY, (), {records[2].group_id}).shifts.keys() == {1}
+
+
 def test_merge_is_not_chosen_if_its_members_would_copy_more_rows_than_it_saves():
     records = build_ring([14_000, *[11_000] * 4, 2_000])
     view = RingView(MANIFEST, {record.group_id: record for record in records})

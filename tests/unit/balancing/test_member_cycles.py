@@ -1,4 +1,4 @@
-"""Rings of unequal peers whose members never stop moving, in the ring model."""
+"""Rings of unequal peers whose members must stop moving, in the ring model."""
 
 from msgspec.structs import replace
 

@@ -4,8 +4,8 @@ import pytest
 
 from tests.support.balancing.random_rings import find_violation
 
-# Each showed a cause of its own; see journal/balancer-cycles.md.
-REGRESSION_SEEDS = 114, 295, 342, 535, 1149, 1155, 1582, 1780, 2181
+# Each showed a cause of its own; see journal/bugs/bug-10.493-voters-and-learners-cycle.md.
+REGRESSION_SEEDS = 114, 295, 535, 1149, 1155, 1582, 1780, 2181, 10191, 10618
 
 
 @pytest.mark.parametrize("seed", [*range(24), *REGRESSION_SEEDS])

@@ -12,6 +12,7 @@ from topicring.balancing.actions import Cut, Shift
 from topicring.balancing.balancer import SHEDDING_TIMEOUT, Balancer
 from topicring.balancing.capacity import RangeSize, estimate_row_capacities
 from topicring.balancing.cuts import find_edge
+from topicring.balancing.ranges import TRIGGER_RATIO, RangeLimits, plan_ranges
 from topicring.balancing.view import RingView
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.capacity import decode_capacity, encode_capacity
@@ -101,3 +102,17 @@ def test_edge_holds_at_most_its_share_by_rows_and_by_bytes():
         for side in ("low", "high")
     )
     assert list(map(workload.count_rows, edges)) == pytest.approx([10_000, 20_000], rel=0.1)
+
+
+def test_nearly_full_range_shifts_rows_whatever_its_writes():
+    records = [build_range(0, 310_000, 200), build_range(1, 1000, 200)]
+    records = [replace(record, load=replace(record.load, write_rate=900.0)) for record in records]
+    for index in range(2, 12):  # Their stalls leave the first two ranges alone.
+        records.append(replace(build_range(1, 150_000, 200), group_id=index + 1))
+    records = [
+        replace(record, interval=build_interval(index, index + 1, len(records)))
+        for index, record in enumerate(records)
+    ]
+    view = RingView(Manifest(exchange_id="test"), {record.group_id: record for record in records})
+    plan = plan_ranges(view, RangeLimits(12, 12, TRIGGER_RATIO), stalled_ids=range(3, 13))
+    assert plan.shifts[0][0] == 1

@@ -38,6 +38,12 @@ def test_region_of_its_own_gives_no_vote(regions):
     assert "z" not in count_regions(member for member in members if member.is_voter)
 
 
+@pytest.mark.parametrize("regions", ["cadabdbc", "cadabdb"])
+def test_departure_of_a_learner_does_not_change_spread_voters(regions):
+    """Without the last learner, the leader is alone in its region."""
+    assert len(plan_all_steps(build_separate_states(regions))) == 1
+
+
 @pytest.mark.parametrize("flag", [None, "avoids_leading", "is_lagging"])
 def test_lone_member_votes_if_it_completes_the_spread_and_is_not_slow(flag):
     states = build_separate_states("aaabbz")
