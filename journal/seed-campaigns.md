@@ -226,3 +226,17 @@ Seeds 526 (`--peers 4`) and 1147 (`--peers 5`) come from other runs, with `--row
 | 1100265 | [A fork hid a leaderless range from `recover`](bugs/bug-10.182-fork-hides-leaderless-range.md). Fixed. |
 | 1101085 | The open [bug 9.53](bugs/bug-9.53-black-hole-with-two-workers.md), here with four workers and a batch of 1,000 rows. The handover took 3.2 s, the successor's first commit almost 4 s, and the batch had not committed at the deadline. |
 | 1101512 | A fault of the simulator: [a disk limit left out a quarantined copy](bugs/bug-10.183-simulated-disk-limit-omits-kept-copy.md). Fixed. |
+
+## After the stricter checks of recoveries and rollbacks
+
+Each campaign ran for a fixed time. The dense ones have `--peers 5 --rows 30 --rate 2 --fault-gap 1`. No checker reported a loss or a wrong answer.
+
+| Commit | Seeds | Passed | Failures |
+|---|---|---|---|
+| 1de95fb3 | From 1300000 | 102 of 102 | |
+| 8ce7f4ed | From 1310000, dense | 171 of 172 | 1310011 |
+| 9821305a | From 1301000 | 76 of 76 | |
+
+Seed 1310011 had one range of unequal peers that was beyond its capacity. One bulk write then delayed the next by 30 s, although no other range could take rows.
+It passed with that delay capped. Seed 1200111 (`--peers 5 --rows 30 --rate 2 --duration 10 --recovery-fault memory_snapshot`) had the same symptom, among 60 runs of the new checks.
+A ring's only range is no longer paced.

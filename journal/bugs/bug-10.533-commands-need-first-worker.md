@@ -4,4 +4,6 @@
 - **Symptom.** `doctor`, `stop` and `recover` said "no peer is running" while another worker voted. An operator would then stop the host without a turn.
 - **Cause.** They connected only to the first worker's control socket.
 - **Fix.** They use the first worker that accepts. `leave` then names the worker that is down.
-- **Test.** `tests/integration/test_workers.py::test_commands_reach_the_host_while_its_first_worker_cannot_start`.
+- **Also.** A plain `recover` waited 600 s for a worker that hung, and then failed. It now skips one that gives no status within 8 s, and says so.
+- **Limit.** A first worker that hangs still accepts connections, so the other commands wait for it until their timeout, and say that it did not answer.
+- **Tests.** `test_commands_reach_the_host_while_its_first_worker_cannot_start` and `test_recover_does_not_wait_for_a_hanging_worker`, in `tests/integration/test_workers.py`.

@@ -71,6 +71,17 @@ def test_hanging_worker_is_reported_and_gets_no_client(host):
     host.wait_for_workers()
 
 
+def test_recover_does_not_wait_for_a_hanging_worker(host):
+    pid = host.wait_for_workers()[2]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        result = run_command("recover", "--dry-run", "--data-dir", host.peer.data_dir)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    assert "Skipping worker 3" in result.stderr
+    host.wait_for_workers()
+
+
 def test_renewal_and_reload_reach_every_worker(host):
     result = host.run_trust_command("renew", "--all")
     assert "Renewed 7 of 7 peers" in result.stdout, result.stderr

@@ -10,10 +10,12 @@ import msgspec
 from topicring.cli.interruption import report_interruption
 from topicring.cli.terminal import check_standard_stream, print_json, print_line
 from topicring.model.election import ElectionPlan
-from topicring.model.errors import UnavailableError
+from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.ring import COPY_COUNT
 from topicring.server.control import send_command
 from topicring.server.supervisor.directories import get_worker_directory, list_existing_workers
+
+_STATUS_TIMEOUT = 5.0
 
 
 def run_recovery_election(
@@ -52,14 +54,26 @@ def run_recovery_election(
 def _fetch_plans(data_directory: Path, timeout: float) -> dict[Path, ElectionPlan]:
     """Return one plan for each group, by the directory of a worker in it."""
     plans: dict[Path, ElectionPlan] = {}
-    for number in list_existing_workers(data_directory):
+    for number in (numbers := list_existing_workers(data_directory)):
         directory = get_worker_directory(data_directory, number)
         with suppress(*([UnavailableError] if number > 1 else [])):
+            if len(numbers) > 1 and _is_hung(directory):
+                click.echo(f"Skipping worker {number}, which does not answer.", err=True)
+                continue
             if reply := send_command(directory, "plan-election", timeout):
                 plan = msgspec.convert(reply, ElectionPlan)
                 if all(other.electors != plan.electors for other in plans.values()):
                     plans[directory] = plan
     return plans
+
+
+def _is_hung(directory: Path) -> bool:
+    """A plan may take long, so its timeout would keep the other workers' groups waiting."""
+    try:
+        send_command(directory, "get-status", _STATUS_TIMEOUT, has_memory=False)
+    except OutcomeUnknownError:
+        return True
+    return False
 
 
 def _describe_plan(plan: ElectionPlan) -> Iterator[str]:

@@ -81,6 +81,7 @@ class CoordinatorContext:
         self.batch_hedge_delay = HedgeDelay(MIN_SCAN_HEDGE_DELAY, is_large=True)
         self.scan_hedge_delay = HedgeDelay(MIN_SCAN_HEDGE_DELAY)
         self.retry_budget = RetryBudget(runtime.get_time())
+        self.refusal_times: dict[Interval, float] = {}  # Of each range's last `overloaded` reply.
         self.tasks = TaskSet()
         self._partition: Geometry | None = None
         self._layout_version = self.range_map.layout_version
@@ -94,6 +95,7 @@ class CoordinatorContext:
             ranges = [route.interval for route in self.range_map.routes]
             self._partition = build_partition(self.manifest, ranges, self._partition)
             self._layout_version = self.range_map.layout_version
+            self.refusal_times.clear()
         return self._partition
 
     def record_peer_count(self, peer_count: int) -> None:

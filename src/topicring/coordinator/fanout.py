@@ -49,6 +49,7 @@ MAX_STALL_DELAY = 0.25
 MAX_UNANSWERED_RANGES = 8
 # A call outlives a shorter deadline, because its expiry makes the endpoint suspect the replica.
 MIN_CALL_TIMEOUT = 1.0
+REFUSAL_MEMORY = 3.0  # Seconds for which a range's refusal explains its silence.
 # Of a read's remaining time. With less, a range whose members are all slow gets futile hedges.
 MAX_HEDGE_DELAY_SHARE = 7 / 8
 # Likewise, between two hedges of a large call. If two members are late, the cause is probably its
@@ -186,19 +187,25 @@ class Fanout(Generic[Request, Reply]):
         """Return the intervals whose last result is an `overloaded` refusal, and the failed ones.
 
         Silence is no failure if the call began after `late_time`, by default half of the timeout.
-        In a congested network, it counts as a refusal.
+        It counts as a refusal in a congested network, and if the range has just refused another
+        read: a member without CPU sends its refusals late.
         """
         if late_time is None:
             late_time = (self._start_time + self._deadline) / 2
         is_outage = self._failover is not None and self._failover.is_outage
-        is_congested = not is_outage and self._context.overload.is_network_congested()
+        is_congested = self._context.overload.is_network_congested()
         refused, failed = [], []
         for interval, subrequest in self._subrequests.items():
-            if subrequest.refusal_count or (is_congested and subrequest.pending_names):
+            is_overloaded = not is_outage and (is_congested or self._has_just_refused(interval))
+            if subrequest.refusal_count or (is_overloaded and subrequest.pending_names):
                 refused.append(interval)
             elif is_outage or subrequest.start_time < late_time:
                 failed.append(interval)
         return refused, failed
+
+    def _has_just_refused(self, interval: Interval) -> bool:
+        refusal_time = self._context.refusal_times.get(interval, -math.inf)
+        return self._get_time() < refusal_time + REFUSAL_MEMORY
 
     def count_open_ranges(self) -> int:
         return len(self._subrequests)
@@ -413,7 +420,9 @@ class Fanout(Generic[Request, Reply]):
         is_search_reply = type(result) is SearchReply  # A failing `isinstance` is slow.
         if not is_search_reply and isinstance(result, (TopicringError, Redirect)):
             attempt.failure = "redirect" if isinstance(result, Redirect) else result.code
-            if not isinstance(result, OverloadedError):
+            if isinstance(result, OverloadedError):
+                context.refusal_times[attempt.record.interval] = now
+            else:
                 context.breakers.record_failure(attempt.record)
             self._handle_failure(attempt, result, now)
             return
@@ -500,7 +509,8 @@ class Fanout(Generic[Request, Reply]):
                 self._ensure_failover().record_unverified_lease(subrequest, peer, now)
             elif isinstance(failure, Redirect):
                 self._ensure_failover().record_redirect(subrequest, peer, failure, now)
-            else:
+            elif not (now >= self._deadline and self._has_just_refused(attempt.interval)):
+                # Otherwise the call has expired with the read, and counts as silent.
                 self._ensure_failover().record_error(subrequest, peer, failure, now)
             self._advance_plan(now)
         except Exception as error:
