@@ -26,8 +26,18 @@ Nothing cancels a search: once its request stops awaiting it, it gets no further
 `benchmarks/costly_clients.py` runs 12 or 13 kinds of costly request and random mixes of them, each for 5 s, beside a light client.
 With under 120 samples of a kind, its p99 is the slowest or second slowest request.
 
+| Rows, on 3 peers; one run each | Light client's worst p99, ms | Longest CPU time of one iteration of a loop, ms |
+|---|---|---|
+| 150,000 realistic | Plain 62, filter 157. Before the fix of bug 10.450: 57 and 480. | 66 |
+| 12,000 of 8 KB | Plain 272, filter 344, both beside replies of 8 MB | 91 |
+| 80,000 of 384 dimensions | Plain 123, filter 170, text 341 | 69 |
+
+No request of the light client failed. The CPU time of a query, relative to the commit before the slices (`benchmarks/query_cpu.py`, 10 peers, 7 alternating windows):
+plain 0.98 (0.94 to 1.24), filtered 1.04 (0.97 to 1.12), `k` of 200 1.03 (0.98 to 1.08).
+
 ## Left open
 
+- With 10 peers on 4 cores, 100 concurrent queries for 8 MB each and a timeout of 1 s, nearly all get 429: later runs answered only 0 to 11 of about 650.
 - A reply of 8 MB, or of 100,000 hits for facets, is decoded and merged in one piece. That takes about 30 ms, and several can share one iteration of the loop.
 - A page of up to 65,536 short vectors, or 100,001 for facets, is one step.
 - A member does not learn that a hedge has won or that the client has left, so it works until three quarters of the timeout.
