@@ -4,10 +4,10 @@ The tests of each kind share one process, in order.
 """
 
 import contextlib
+import http.client
 import json
 import os
 import signal
-import socket
 import subprocess
 import threading
 import time
@@ -111,7 +111,12 @@ def test_open_files_near_limit(target):
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(process.rlimit, psutil.RLIMIT_NOFILE, limits)
         for _ in range(60):
-            cleanup.enter_context(socket.create_connection((address.hostname, address.port)))
+            # The response proves the accept. After the limit is set, connections that are still in
+            # the backlog would take the remaining descriptors, and no scrape would be accepted.
+            connection = http.client.HTTPConnection(address.hostname, address.port, TIMEOUT)
+            cleanup.callback(connection.close)
+            connection.request("GET", "/v1/exchange")
+            connection.getresponse().read()
         wait_until(has_alert, interval=0.5)
 
 

@@ -329,7 +329,7 @@ def test_renew_tries_the_next_via_if_a_peer_cannot_store_values():
 
         def replace_with_directory():
             with contextlib.suppress(FileExistsError):  # The peer has written it again.
-                path.unlink()
+                path.unlink(missing_ok=True)
                 path.mkdir()  # Unlike a file mode, this also stops root.
             return path.is_dir()
 
