@@ -3,7 +3,7 @@
 - **Found by** the design of [the ticket](../founding-ticket.md).
 - **Symptom.** After `bootstrap --first-ring` on another host, a `bootstrap` on the host of `init` founds a second ring without a declaration, if its founders reach no peer of the first. So did a ticket that was restored with a home directory.
 - **Cause.** Nothing on that host differs from an exchange without a ring, until a `renew` there reaches the ring.
-- **Fix.** The ticket is valid only with the change time that `init` has recorded beside it, which no restore of files can set. The cost: a first `bootstrap` after a `chown`, or in a container's next layer, needs `--first-ring`.
+- **Fix.** The ticket is valid only with the change time that `init` has recorded beside it, which no restore of files can set. The cost: a first `bootstrap` after a `chown`, in a container's next layer, or after an `init` of 0.6.0, which recorded no such time, needs `--first-ring`.
 - **Remains.** The ring on another host, and a restored disk image. Both leave every byte on the host of `init` as it was.
 - **Considered, and not built.**
   - An expiry only shortens the window.
