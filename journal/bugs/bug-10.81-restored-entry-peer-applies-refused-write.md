@@ -13,7 +13,9 @@
   The peer now keeps each rise, and the last known time over a reload. It subtracts a lead that its clock has had for 3 s. A gateway uses the time in the last leader's reply.
   An isolated leader also stopped knowing its own lead, because it took the median of its own clock alone just before it stepped down.
 - **Tried.** Timing those 3 s from the step that a write notices: an idle peer notices a step late, or not at all, so 3 tests lost a write and one applied the old deletion. The log sees every heartbeat.
-- **Remains.** Such a key still passes at a peer that has had neither a leader nor a reply to a write since its start, or within 3 s of a step forward of its clock.
+- **Remains.** Such a key still passes at a peer that has had neither a leader nor a reply to a write since its start, or at a member within 3 s of a step forward of its clock.
+  At a gateway, such a step counts until the next reply to a write, however late that comes: only that reply tells it its lead, so it takes the step for a correction.
+  A tester's script showed that in 2 of 2 runs, with a step of 25 s over 16 s before the snapshot. One more write after the step prevented it. Clock readings from gossip or hellos could end that gap; that is not tried.
   A request that was still unread in the snapshot of a peer without other writes, whose wall clock is then corrected, counts as one that a proxy has held: it undoes no later key, but may apply.
 - **Cost.** An entry peer whose clock is over 1 s behind a range's voters answers `outcome_unknown` once for that range, if the key is over 12 s old by their clocks. So does a member whose voters are that far behind, and a gateway whose last write went to such a range. A leader's queue holds a write for at most 12 s, whatever its `timeout_ms`.
 - **Test.** `test_entry_peer_that_resumes_from_a_snapshot_starts_no_earlier_write`. The tests after it have a key from such a clock, and that of a gateway's first write is expected to fail.

@@ -18,6 +18,7 @@ from tests.support.simulation.faults.directories import FILE_DAMAGES
 from tests.support.simulation.script import run_script
 from tests.support.tables import build_indexes
 from topicring.curve.interval import KEY_SPACE
+from topicring.raft.driver import snapshots
 from topicring.raft.driver.download import SnapshotDownloader
 
 OPTIONS = {"initial_row_count": 2000, "request_rate": 10.0, "has_small_files": True}
@@ -119,13 +120,14 @@ def test_damaged_deduplication_records_are_replaced_by_the_state_of_another_memb
     run_script(damage_records, [5], **OPTIONS)
 
 
-async def damage_all_records(controller):
+async def damage_all_records(controller, is_reported=True):
     for node in controller.get_voters(controller.get_group_ids()[0]):
         await list_segment_paths(node)
         for file in node.replica.state.history.list_files():
             [path] = (p for p, _ in node.drive.list_files() if p.endswith(file.ref.name))
             node.drive.file_system.flip_bit(path, 0)
-            file.report_damage("a test has flipped a bit")
+            if is_reported:
+                file.report_damage("a test has flipped a bit")
 
 
 @mark_open_bug("10.237: a start needs the records, and the group has not evicted them yet")
@@ -140,6 +142,19 @@ def test_members_restart_before_their_damaged_deduplication_records_are_evicted(
         assert all(node.is_ready for node in nodes), "open bug"
 
     run_script(damage_and_restart, [5], **OPTIONS | {"request_rate": 0.0})
+
+
+@mark_open_bug("10.237: a sender does not learn that its file has failed the joiner's checksum")
+def test_joiner_does_not_wait_for_the_scrub_to_find_damaged_deduplication_records():
+    async def damage_and_join(controller):
+        await damage_all_records(controller, is_reported=False)
+        joiner = controller.exchange.add_node()
+        await asyncio.sleep(180)
+        assert joiner.replica and joiner.replica.state.table.row_count, "open bug"
+
+    # One scrub covers a replica this small. A large one's pass takes at least 30 minutes.
+    with mock.patch.object(snapshots, "_SCRUB_PERIOD", 1800.0):
+        run_script(damage_and_join, [5], **OPTIONS | {"request_rate": 0.0})
 
 
 def test_peer_joins_a_range_whose_members_all_have_damaged_deduplication_records():
