@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 import aiohttp
 from aiohttp.connector import Connection
 
+from topicring.client.connection_slots import KEEPALIVE_TIMEOUT, ConnectionSlots, Slot
 from topicring.client.effects import (
     CONNECT_TIMEOUT,
     HttpRequest,
@@ -29,43 +30,22 @@ from topicring.runtime.proxies import Proxy, ProxyError, ProxySettings
 
 # Further requests wait for a connection. For each peer, so that a silent one cannot block failover.
 MAX_CONNECTIONS_PER_PEER = 256
-# A handshake costs a peer more than a request. Without this limit, a burst would open connections
-# until they time out, and then open them again, instead of reusing the first ones.
-MAX_OPENING_CONNECTIONS_PER_PEER = 16
-
-
-class _PeerSlots:
-    def __init__(self) -> None:
-        self.connections = asyncio.Semaphore(MAX_CONNECTIONS_PER_PEER)
-        self.openings = asyncio.Semaphore(MAX_OPENING_CONNECTIONS_PER_PEER)
 
 
 class _Attempt:
-    """One request's slots. It holds that of an opening until it has a new or an idle connection."""
-
-    def __init__(self, slots: _PeerSlots) -> None:
+    def __init__(self, slots: ConnectionSlots, slot: Slot) -> None:
         self.is_sent = False  # Whether the request got a connection.
-        self._slots = slots
-        self._acquired: list[asyncio.Semaphore] = []
-
-    async def acquire_slots(self, timeout: float) -> bool:
-        """Return whether it had to wait, or raise TimeoutError."""
-        semaphores = self._slots.connections, self._slots.openings
-        must_wait = any(semaphore.locked() for semaphore in semaphores)
-        async with asyncio.timeout(timeout if must_wait else None):
-            for semaphore in semaphores:
-                await semaphore.acquire()
-                self._acquired.append(semaphore)
-        return must_wait
+        self._slots, self._slot = slots, slot
 
     def mark_as_sent(self) -> None:
-        if not self.is_sent:
-            self.is_sent = True
-            self._acquired.pop().release()
+        self.is_sent = True
+        if self._slot is Slot.OPENING:
+            self._slot = Slot.CONNECTED
+            self._slots.finish_opening()
 
-    def release_slots(self) -> None:
-        while self._acquired:
-            self._acquired.pop().release()
+    def release_slot(self, reply: Reply | None) -> None:
+        is_unused = reply is None and not self.is_sent
+        self._slots.release_slot(self._slot, is_unused or isinstance(reply, HttpResponse))
 
 
 class AsyncTransport:
@@ -75,7 +55,9 @@ class AsyncTransport:
         # Created on first use, because it needs the running event loop.
         self._session: aiohttp.ClientSession | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._slots: defaultdict[str, _PeerSlots] = defaultdict(_PeerSlots)  # By URL.
+        self._slots: defaultdict[str, ConnectionSlots] = defaultdict(  # By URL.
+            lambda: ConnectionSlots(MAX_CONNECTIONS_PER_PEER)
+        )
 
     def __reduce__(self) -> tuple[object, ...]:
         check_picklable(self._ssl_context)
@@ -84,22 +66,27 @@ class AsyncTransport:
     async def send_request(self, request: HttpRequest) -> Reply:
         session = self._open_session()
         while True:
-            url, attempt = request.url, _Attempt(self._slots[request.url])
+            url, slots, reply = request.url, self._slots[request.url], None
+            free_slot = slots.try_acquire_slot()
             try:
-                has_waited = await attempt.acquire_slots(request.queue_timeout)
-                if session.closed:
-                    return TransportFailure(OSError("the client is closed"), may_have_arrived=False)
-                request = request.rebuild() if has_waited else request
-                if request.url == url:
-                    proxy = self._proxies.find_proxy(url)
-                    return await _exchange_messages(session, request, proxy, attempt)
+                attempt = _Attempt(
+                    slots, free_slot or await slots.wait_for_slot(request.queue_timeout)
+                )
             except TimeoutError:
                 message = f"this client's connections stayed in use, or {url} is slow to accept one"
                 return TransportFailure(TimeoutError(message), may_have_arrived=False)
+            try:
+                if session.closed:
+                    return TransportFailure(OSError("the client is closed"), may_have_arrived=False)
+                request = request if free_slot else request.rebuild()
+                if request.url == url:
+                    proxy = self._proxies.find_proxy(url)
+                    reply = await _exchange_messages(session, request, proxy, attempt)
+                    return reply
             except ProxyError as error:
                 return TransportFailure(error, may_have_arrived=False)
             finally:
-                attempt.release_slots()
+                attempt.release_slot(reply)
 
     async def close(self) -> None:
         if self._session is not None:
@@ -110,12 +97,14 @@ class AsyncTransport:
         loop = asyncio.get_running_loop()
         if self._session is None:
             self._loop = loop
-            self._slots.clear()  # A semaphore belongs to one event loop.
+            self._slots.clear()  # A waiter belongs to one event loop.
             tracing = aiohttp.TraceConfig()
             tracing.on_connection_create_end.append(_mark_as_sent)
             tracing.on_connection_reuseconn.append(_mark_as_sent)
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(ssl=self._ssl_context or True, limit=0),
+                connector=aiohttp.TCPConnector(
+                    ssl=self._ssl_context or True, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT
+                ),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 trace_configs=[tracing],
                 response_class=_Response,

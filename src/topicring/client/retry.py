@@ -448,11 +448,17 @@ class RequestAttempts:
             yield delay
         return session.close_count == self._close_count
 
-    def _build_request(self, method: str, target: str, body: bytes | None) -> HttpRequest:
+    def _build_request(
+        self, method: str, target: str, body: bytes | None, earlier_urls: tuple[str, ...] = ()
+    ) -> HttpRequest:
         def rebuild_request() -> HttpRequest:
-            urls = [self._url, *self._urls]  # It leaves only a peer that has failed meanwhile.
+            """It leaves only a peer that has failed meanwhile, and never returns to one.
+
+            While all peers fail, each failure would otherwise move every waiting request.
+            """
+            urls = [self._url, *(url for url in self._urls if url not in earlier_urls)]
             self._url = self._session.selector.choose_url(urls, self._session.clock(), False)
-            return self._build_request(method, target, body)
+            return self._build_request(method, target, body, (*earlier_urls, urls[0]))
 
         now = self._session.clock()
         timeout = max(min(self._attempt_timeout, self._deadline - now), 0.001)

@@ -83,7 +83,7 @@ class TlsNetwork:
         self.replace_contexts(server_context, client_context)
         self._listen_address = listen_address
         self._close_callbacks: list[Callable[[], object]] = []
-        self._pacer = HandshakePacer()
+        self._pacer = _HandshakePacer()
         self._expiry_timer = ExpiryTimer()
         self._resolver = Resolver()
         self.traffic = Traffic()
@@ -190,7 +190,7 @@ async def _open_accepted(
         await asyncio.get_running_loop().connect_accepted_socket(create_protocol, accepted)
 
 
-class HandshakePacer:
+class _HandshakePacer:
     """Runs one handshake step per loop iteration, so that a burst of them starves no open link."""
 
     def __init__(self) -> None:
@@ -254,7 +254,7 @@ class _TlsConnection(TlsStream):
     def __init__(
         self,
         context: ssl.SSLContext,
-        pacer: HandshakePacer,
+        pacer: _HandshakePacer,
         expiry_timer: ExpiryTimer,
         traffic: Traffic,
         create_receiver: ReceiverFactory,

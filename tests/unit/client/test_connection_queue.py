@@ -12,6 +12,7 @@ import topicring
 from topicring import AsyncClient
 from topicring.client import async_transport
 from topicring.client.async_transport import AsyncTransport
+from topicring.client.connection_slots import MAX_OPENING_CONNECTIONS
 from topicring.server.http.server import HttpServer
 
 
@@ -98,7 +99,7 @@ async def test_close_ends_calls_that_have_sent_no_request_yet(server):
 
 
 async def test_burst_opens_few_connections_at_a_time():
-    writers, limit = [], async_transport.MAX_OPENING_CONNECTIONS_PER_PEER
+    writers, limit = [], MAX_OPENING_CONNECTIONS
     has_all_openings = asyncio.Event()
 
     def ignore_handshake(_, writer):

@@ -13,6 +13,7 @@ import uvloop
 from tests.support.client.fixtures import write_self_signed_certificate
 from tests.support.fake_peer import FakePeer, serve_peer
 from tests.support.tls_handshake import create_anonymous_context
+from topicring.server.http.handshakes import MAX_HANDSHAKES_PER_ITERATION
 from topicring.server.http.listener import MAX_ACCEPTS_PER_ITERATION, Listener
 from topicring.server.http.server import HttpServer
 from topicring.server.http.tcp_state import has_client_closed
@@ -68,9 +69,9 @@ def count_handshakes(tmp_path, client_count, closed_count):
         counts[-1] += 1
 
     context.sni_callback = record_handshake
-    tls = create_anonymous_context().wrap_bio(ssl.MemoryBIO(), output := ssl.MemoryBIO())
+    client_tls = create_anonymous_context().wrap_bio(ssl.MemoryBIO(), output := ssl.MemoryBIO())
     with pytest.raises(ssl.SSLWantReadError):
-        tls.do_handshake()
+        client_tls.do_handshake()
     hello = output.read()
 
     async def send_hellos(stack):
@@ -98,7 +99,7 @@ def count_handshakes(tmp_path, client_count, closed_count):
 def test_handshakes_per_iteration_are_limited(tmp_path):
     counts = count_handshakes(tmp_path, client_count=200, closed_count=0)
     assert sum(counts) == 200
-    assert max(counts) <= 2
+    assert max(counts) <= 2 * MAX_HANDSHAKES_PER_ITERATION
 
 
 def test_closed_connection_costs_no_handshake(tmp_path):

@@ -8,16 +8,17 @@ It also has no limit on the connections that are in their TLS handshake.
 import asyncio
 import contextlib
 import socket
+import time
 from collections.abc import Callable
 from ssl import SSLContext
 
 from topicring.runtime.tasks import TaskSet
 from topicring.server.http.connections import STALL_TIMEOUT
+from topicring.server.http.handshakes import HandshakeQueue
 from topicring.server.http.tcp_state import is_established
 from topicring.server.http.tls import TlsTransport
 from topicring.transport.shared_port import PassedListener
 from topicring.transport.sockets import bind_sockets, limit_connection_count
-from topicring.transport.tls import HandshakePacer
 
 # A connection that overflows the backlog waits a second for its retransmission.
 LISTEN_BACKLOG = 4096
@@ -31,7 +32,10 @@ ACCEPT_RETRY_DELAY = 0.1
 
 class Listener:
     def __init__(
-        self, create_protocol: Callable[[], asyncio.Protocol], ssl_context: SSLContext | None
+        self,
+        create_protocol: Callable[[], asyncio.Protocol],
+        ssl_context: SSLContext | None,
+        is_lagging: Callable[[], bool] = lambda: False,
     ) -> None:
         self._create_protocol = create_protocol
         self._ssl_context = ssl_context
@@ -40,7 +44,7 @@ class Listener:
         self._max_opening_count = limit_connection_count(
             MAX_OPENING_CONNECTIONS, OPENING_DESCRIPTOR_SHARE
         )
-        self._pacer = HandshakePacer()
+        self._handshakes = HandshakeQueue(time.monotonic, is_lagging)
         self._tasks = TaskSet(is_critical=False)
 
     def accept_passed_connections(self, listener: PassedListener) -> None:
@@ -100,7 +104,9 @@ class Listener:
                 loop = asyncio.get_running_loop()
                 await loop.connect_accepted_socket(self._create_protocol, accepted)
             elif await self._wait_for_handshake_turn(accepted):
-                transport = TlsTransport(self._ssl_context, self._create_protocol)
+                transport = TlsTransport(
+                    self._ssl_context, self._create_protocol, self._handshakes.record_step
+                )
                 await transport.run_handshake(accepted, STALL_TIMEOUT)
         except OSError:
             pass  # The client disconnected, or the TLS handshake timed out.
@@ -108,18 +114,24 @@ class Listener:
             del self._opening[accepted]
 
     async def _wait_for_handshake_turn(self, accepted: socket.socket) -> bool:
-        """Wait for the client's hello, and then for the pacer. Close `accepted`, or return True."""
-        loop, has_turn, is_open = asyncio.get_running_loop(), asyncio.Event(), False
+        """Wait for the client's hello, and then for its turn. Close `accepted`, or return True."""
+        loop, is_open = asyncio.get_running_loop(), False
+        turn: asyncio.Future[bool] = loop.create_future()
+
+        def start_handshake() -> bool:
+            if turn.done():
+                return False
+            turn.set_result(is_established(accepted))
+            return turn.result()
 
         def handle_hello() -> None:
             loop.remove_reader(accepted)
-            self._pacer.schedule_step(has_turn.set)
+            self._handshakes.add_handshake(start_handshake)
 
         loop.add_reader(accepted, handle_hello)
         try:
             async with asyncio.timeout(STALL_TIMEOUT):
-                await has_turn.wait()
-            is_open = is_established(accepted)  # A client that has timed out costs no handshake.
+                is_open = await turn
         finally:
             if not is_open:
                 loop.remove_reader(accepted)

@@ -124,7 +124,7 @@ class HttpServer:
         self._connections = ConnectionManager(
             self._handle_request, self._budget, self._count_client_bytes
         )
-        listener = Listener(self._connections, self._ssl_context)
+        listener = Listener(self._connections, self._ssl_context, self._overload.is_lagging)
         if self._worker:
             listener.accept_passed_connections(self._worker.http_listener)
         else:

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import socket
 import ssl
+import time
 from collections.abc import Callable
 from typing import Any, cast
 
@@ -18,12 +19,17 @@ class TlsTransport(TlsStream):
     """The protocol of a TCP transport, and after the handshake the transport of another one."""
 
     def __init__(
-        self, context: ssl.SSLContext, create_protocol: Callable[[], asyncio.Protocol]
+        self,
+        context: ssl.SSLContext,
+        create_protocol: Callable[[], asyncio.Protocol],
+        record_step: Callable[[float], None] = lambda _: None,
     ) -> None:
+        """`record_step` gets the seconds that each step of the handshake has taken."""
         super().__init__(context, is_server=True)
         self._handshake_ended = asyncio.Event()  # With any result.
         self.has_received_eof = False
         self._create_protocol = create_protocol
+        self._record_step = record_step
         self._protocol: asyncio.Protocol | None = None
         self._has_sent_eof = False
 
@@ -115,7 +121,11 @@ class TlsTransport(TlsStream):
         """Append the available plaintext to `chunks`. Return False after a close_notify."""
         try:
             if self._protocol is None:
-                self._tls.do_handshake()
+                start_time = time.monotonic()
+                try:
+                    self._tls.do_handshake()
+                finally:
+                    self._record_step(time.monotonic() - start_time)
                 self._protocol = self._create_protocol()
                 self._protocol.connection_made(cast(asyncio.Transport, self))
                 self._handshake_ended.set()
