@@ -1,6 +1,5 @@
 """A host with workers, and a gateway, as processes beside a `LocalCluster`."""
 
-import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -51,8 +50,9 @@ class Gateway:
         options = "--name", "gateway", "--output", credentials_path
         result = run_command("issue-peer", "--exchange-dir", cluster.exchange_dir, *options)
         result.check_returncode()
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            address = f"127.0.0.1:{probe.getsockname()[1]}"
+        # Another test could take an ephemeral port before the gateway's start, or between two.
+        [port] = cluster._launcher._reservations.allocate_ports("127.0.0.1", 1)
+        address = f"127.0.0.1:{port}"
         self.url = f"http://{address}"
         command = [sys.executable, "-m", "topicring", "serve", "--gateway", "--slow-request-ms=0"]
         command += ["--data-dir", self.data_directory, "--credentials", credentials_path]
