@@ -41,6 +41,7 @@ async def test_rejected_entry_of_a_partly_omitted_write_is_not_acknowledged(monk
     message = build_deletion(1, ROWS)
     context = mock.Mock(**{"runtime.get_time": float})
     context.endpoint.overload.host_load.get_busy_share = float
+    context.endpoint.overload.sustained_lag = 0.0
     replica = mock.Mock(state=Group().state, appended_writes={})
     replica.small_batcher, replica.write_queue = WriteBatcher(float), WriteQueue(float, bool)
     replica.bulk_batcher = WriteBatcher(float)
