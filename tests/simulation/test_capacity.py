@@ -110,6 +110,31 @@ def test_needed_voter_with_a_full_disk_catches_up_with_a_range_that_has_shrunk(h
     run_script(restart_with_full_disk, (5,), **OPTIONS, request_rate=0.0)
 
 
+def test_voter_that_caught_up_from_the_log_reports_no_lack_of_space_for_a_snapshot():
+    async def restart_with_full_disk(controller):
+        leader, node, _, *stopped = controller.get_voters(controller.get_group_ids()[0])
+        await node.process.run(node.replica.log.request_checkpoint())
+        node.kill()
+        sources = list(map(str, range(50)))
+        request = controller.client.create_registration("publisher", [[0.5, 0.5]] * 50, sources)
+        await controller.send_write(request, leader)
+        for member in stopped:
+            member.kill()
+        node.drive.capacity_bytes = node.drive.image.count_bytes() + 45_000
+        node.start()
+        await asyncio.sleep(1)
+        downloader = node.replica.log._snapshots.downloader
+        await controller.exchange.wait_until(lambda: downloader.lacks_capacity)
+        await controller.exchange.wait_until(lambda: node.is_ready)
+        remove_limits(controller.exchange)
+        for member in stopped:
+            member.start()
+        await asyncio.sleep(10)
+        assert not downloader.lacks_capacity and not downloader.warning.message
+
+    run_script(restart_with_full_disk, (5,), **OPTIONS, request_rate=0.0)
+
+
 @define_script_test(3, **OPTIONS, is_metadata_compressible=True, has_small_files=True)
 async def test_compressible_range_fits_an_empty_disk_of_the_same_size(controller):
     exchange = controller.exchange

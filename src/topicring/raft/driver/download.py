@@ -132,6 +132,13 @@ class SnapshotDownloader:
         """Free what earlier attempts have received."""
         self._receiver.clear()
 
+    def cancel_download(self) -> None:
+        """Forget the earlier attempts, because this member needs no snapshot any more."""
+        self.lacks_capacity = False
+        self._failing_since = math.inf
+        self.drop_files()
+        self.warning.clear()
+
     async def handle_failure(self, error: TopicringError) -> None:
         """Return when the next attempt is due."""
         if isinstance(error, DiskFullError):
@@ -153,10 +160,8 @@ class SnapshotDownloader:
     async def finish_install(self) -> None:
         self._retry_delay = _MIN_RETRY_DELAY
         self._stall_timeout = MIN_STALL_TIMEOUT
-        self._failing_since = math.inf
         self._avoided_ids.clear()
-        self.drop_files()
-        self.warning.clear()
+        self.cancel_download()
         if self._installs and self._installs.count:
             await self._save_installs(_UnfinishedInstalls())
 

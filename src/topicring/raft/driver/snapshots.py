@@ -114,7 +114,7 @@ class SnapshotManager:
             if not damaged_files:
                 self.repair_warning.clear()
                 if now < self._node.local.lease.expiry:
-                    self.downloader.drop_files()  # It has caught up without them.
+                    self.downloader.cancel_download()  # It has caught up from the log.
         return (
             self._needs_checkpoint(now)
             or self._needs_download()
