@@ -15,6 +15,7 @@ below 88% of the sum of its ranges' capacities, unless a group is dead. We trace
 | 0.6.0, with a coarser load, no faults and a limit of 85% | 1,000 | 16 | 151 |
 | Measured sizes and writes, and the fixes up to [10.492](bugs/bug-10.492-stalls-reverse-shifts.md) | 1,200 | 4 | 1 |
 | Most fixes of [10.493](bugs/bug-10.493-voters-and-learners-cycle.md), on new seeds | 1,500 | 2 | 0 |
+| All but the last fix of 10.493, on new seeds | 1,000 | 3 | 0 |
 
 The rings of the first row are not the same, and there each full range counted as a refusal. So the rows show an order of magnitude, not a gain for each change.
 
@@ -59,4 +60,5 @@ Eight rings of 120 unequal peers first refused rows at 95 to 97% of their ranges
 
 ## Open
 
+Two of those last three rings [still move learners](bugs/bug-10.494-impossible-split-moves-learners.md), so the balancer does not always come to rest.
 A ring without learners regroups only under 40% full. Five peers that fit no range do not found a small one. Neither was tried.

@@ -10,4 +10,5 @@
 | 114 | Regrouping took a learner that was about to replace a dead voter, and repair took it back. | Such a group donates none for regrouping. |
 | 535, 1582 | Learners were sent to a dead group, or were expected from one, so that the split went to each range in turn. | A leaderless group neither gives nor receives. |
 | 2181 | A learner was sent for the spread to a range that exceeded its voters' capacity. | Only a repair or a split does that. |
+| 20529 | A voter was released in favour of a larger learner. That reversed the ranks of two groups, and the exchange with them. | Its successor must not be larger. |
 | 10191 | Shifts counted on the relocation of a dead group, and were undone when it stalled. | No merge is planned for a leaderless group. |

@@ -155,7 +155,8 @@ class _Planner:
         )
         for large in self._select_replacements(small, candidates):
             min_capacity = view.min_member_capacities[large.range_index]
-            if self._replace_with_learner(large, min_capacity):
+            # A larger successor could reverse the two groups' ranks, and with them this exchange.
+            if self._replace_with_learner(large, min_capacity, large.capacity):
                 self._substitute_voter(small, large)
                 return
             can_hold = self._is_live(small) and small.capacity >= min_capacity
@@ -163,14 +164,16 @@ class _Planner:
                 self._blocked_indices |= {small.range_index, large.range_index}
                 return
 
-    def _replace_with_learner(self, voter: _Candidate, min_capacity: float) -> bool:
+    def _replace_with_learner(
+        self, voter: _Candidate, min_capacity: float, max_capacity: float = math.inf
+    ) -> bool:
         index, plan, capacities = voter.range_index, self._plan, self._view.learner_capacities
         candidates = (
             learner
             for donor in (index, *self._donors)
             if capacities[donor] >= min_capacity
             for learner in self._list_learners(donor)
-            if learner.capacity >= min_capacity
+            if min_capacity <= learner.capacity <= max_capacity
             and self._view.can_hold(learner.member.peer, index, 0)
         )
         if (learner := next(self._select_replacements(voter, candidates), None)) is None:
