@@ -39,9 +39,9 @@ async def test_sparse_writes_share_appends_only_on_a_busy_host(controller):
     with mock.patch.object(HostLoadMeter, "get_busy_share", lambda *_: 0.9):
         assert await count_appends(0.0) <= 3
         assert await count_appends(0.03) == 40 // commit.MIN_EFFICIENT_WRITES
-        append_count = await count_appends(0.1)
-        with mock.patch.object(OverloadMonitor, "sustained_lag", TARGET_LAG):
-            assert await count_appends(0.1) < 0.6 * append_count
+        assert await count_appends(0.1) == 20
+        with mock.patch.object(commit, "SHORTAGE_PERIOD_PER_MEMBER", 0.12):  # As for 20 members.
+            assert await count_appends(0.1) == 40 // commit.MIN_EFFICIENT_WRITES
 
 
 @define_script_test(5, request_rate=0)

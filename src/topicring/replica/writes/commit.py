@@ -35,12 +35,7 @@ from topicring.replica.writes.checks import (
     check_write,
     measure_stored_rows,
 )
-from topicring.replica.writes.pacing import (
-    SHORTAGE_LAGS,
-    RowLoad,
-    compute_shortage,
-    compute_write_cost,
-)
+from topicring.replica.writes.pacing import RowLoad, compute_shortage, compute_write_cost
 from topicring.replica.writes.queue import Ticket
 from topicring.replica.writes.relay import RELAYED_TIMEOUT_FRACTION
 
@@ -49,11 +44,10 @@ ELECTION_TIMEOUT = 1.0
 # The hold of a small write ends at the latest when the previous append is this old.
 SMALL_BATCHING_PERIOD = 0.025
 # Between these busy shares of the leader's host, its hold grows to this period, unless it has this
-# many writes. At 10 writes a second, that saves 60% of the appends.
+# many writes. An append wakes every reader, and a busy range has nearly all members as readers.
 SHORTAGE_BUSY_SHARES = 0.7, 0.85
-SHORTAGE_BATCHING_PERIOD = 0.15
-# While the leader of such a host also lags, the period grows to this one, before reads are shed.
-SATURATION_BATCHING_PERIOD = 0.6
+SHORTAGE_PERIOD_PER_MEMBER = 0.03
+MIN_SHORTAGE_PERIOD, MAX_SHORTAGE_PERIOD = 0.15, 0.6
 MIN_EFFICIENT_WRITES = 4
 # A range's share of a batch is small below this many rows, unless the range is being loaded.
 MIN_EFFICIENT_ROWS = 32
@@ -178,12 +172,9 @@ def _get_hold_limits(
 ) -> tuple[float, bool]:
     """Return the `period` and `is_deferrable` of a write's hold."""
     if request.batching_period <= 0:
-        overload = context.endpoint.overload
-        busy_share = overload.host_load.get_busy_share(context.runtime.get_time())
-        lag_period = SATURATION_BATCHING_PERIOD * compute_shortage(
-            overload.sustained_lag, *SHORTAGE_LAGS
-        )
-        period = max(SHORTAGE_BATCHING_PERIOD, lag_period)
+        busy_share = context.endpoint.overload.host_load.get_busy_share(context.runtime.get_time())
+        period = SHORTAGE_PERIOD_PER_MEMBER * len(replica.log.configuration.members)
+        period = min(max(period, MIN_SHORTAGE_PERIOD), MAX_SHORTAGE_PERIOD)
         period *= compute_shortage(busy_share, *SHORTAGE_BUSY_SHARES)
         is_efficient = replica.small_batcher.held_count + 1 >= MIN_EFFICIENT_WRITES
         if period > SMALL_BATCHING_PERIOD and not is_efficient:
