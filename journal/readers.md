@@ -36,7 +36,7 @@ Our first rule was one reader for each 150 searches a second. But a further read
 | Share | 0.27 | 0.24 | 0.21 | 0.19 | 0.12 | 0.11 | 0.07 |
 
 So further readers count half. With 150 for each voter, 1,000 peers at 3,000 queries a second still had 90 further readers, which took 2.3 cores.
-A range now gets a reader for each 90 searches a second beyond 900, and all 20 at about 2,200. Further readers are chosen between standby slots, where they get the most callers.
+A range now gets a reader for each 90 searches a second beyond 900, and all 20 at about 2,200. [Both rates were later halved](bugs/bug-10.403-saturated-readers-refuse-queries.md). Further readers are chosen between standby slots, where they get the most callers.
 
 A member's rate is smoothed over 10 s, and was reported every 4 s. It is now also reported after 128 searches, and the leader undoes the smoothing from the trend of 3 s. On real processes, a range whose rate rose from 250 to 900 had further readers within about 3 s.
 A count alone would let 5 readers saturate on wide vectors, so members also report the time of wide scans and costly filters.
