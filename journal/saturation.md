@@ -43,7 +43,7 @@ On 12 peers at 5 times, where each peer lags itself, it changes nothing: 20 and 
 
 ## 1,000 peers
 
-Three alternating runs of each build, in stages of 20 s without warm-up, from 30 s after the bulk load. The first 4 s were slow in every run. Each cell has the timely answers a second.
+Three alternating runs of each build, in stages of 20 s without warm-up, from 30 s after the bulk load. The first 4 s of the first stage were slow in every run. Each cell has the timely answers a second.
 
 | | 3,000 a second | 9,000 | 3,000 again | Peers' cores in that stage |
 |---|--:|--:|--:|--:|
@@ -52,7 +52,7 @@ Three alternating runs of each build, in stages of 20 s without warm-up, from 30
 | 0.6.0, on a quieter host | 2,579 to 2,611 | 569 to 775 | 2,983 to 3,008 | 21.5 to 22.6 |
 | The new controller, readers from half the rate, longer holds under lag | 1,989 to 2,047 | 1,176 to 1,302 | 2,492 to 2,799 | 24.5 to 25.4 |
 
-So the overload's goodput is 1.7 to 2.3 times that of 0.6.0, and about 45% of the best rate. The new build demoted nobody and changed no leader; 0.6.0 had 3 handovers in 2 of 6 runs.
+So the overload's goodput is 1.7 to 2.3 times that of 0.6.0, and about 40% of 3,000. The new build demoted nobody and changed no leader; 0.6.0 had 3 handovers in 2 of 6 runs.
 No checked answer was wrong. But **peak load got worse** ([10.403](bugs/bug-10.403-saturated-readers-refuse-queries.md)).
 
 ## Not done

@@ -173,9 +173,10 @@ def _get_hold_limits(
     """Return the `period` and `is_deferrable` of a write's hold."""
     if request.batching_period <= 0:
         busy_share = context.endpoint.overload.host_load.get_busy_share(context.runtime.get_time())
+        if not (shortage := compute_shortage(busy_share, *SHORTAGE_BUSY_SHARES)):
+            return SMALL_BATCHING_PERIOD, False
         period = SHORTAGE_PERIOD_PER_MEMBER * len(replica.log.configuration.members)
-        period = min(max(period, MIN_SHORTAGE_PERIOD), MAX_SHORTAGE_PERIOD)
-        period *= compute_shortage(busy_share, *SHORTAGE_BUSY_SHARES)
+        period = shortage * min(max(period, MIN_SHORTAGE_PERIOD), MAX_SHORTAGE_PERIOD)
         is_efficient = replica.small_batcher.held_count + 1 >= MIN_EFFICIENT_WRITES
         if period > SMALL_BATCHING_PERIOD and not is_efficient:
             return period, True
