@@ -8,3 +8,4 @@
 - **Rejected.** Taking the oldest recovery without a later write: `--restore` brings back rows that are older than the recovery before it, so real losses would be hidden.
 - **Limit.** If the copy's log has a later term, and the restored log did not know its last write as acknowledged, the alert remains: a checkpoint does not store that write's term. So it does once a handoff has changed the copy's generation, because keys may then have left and returned with another group's writes.
 - **Tests.** `test_a_copy_in_a_handoff_is_named_only_if_it_has_a_later_write`, `test_a_later_checkpoint_is_named_only_if_it_has_a_later_write`, `test_a_chain_of_recoveries_is_named_only_if_it_has_a_write`.
+- **Expected to fail.** `test_a_copy_that_is_ahead_only_by_a_finished_handoff_is_not_named`, `test_a_checkpoint_of_a_later_term_without_a_later_write_is_not_named`, and `test_copy_without_lost_writes_raises_no_alert` with an unreadable log.

@@ -8,3 +8,4 @@
 - **Rejected.** Marking every damaged copy as lossy: a survivor that had supplied the rows, or that lagged, would advise reverting the range. Registering the rows again from a returned copy: a later deletion of one leaves no trace to check.
 - **Limits.** `--restore` reverts the whole range for those few rows. A copy of an earlier generation is kept, but raises no alert. If a replay omits logged rows, every other survivor alerts. Above 64 lost rows, so does an absent copy that never had them.
 - **Tests.** `test_returning_copy_that_never_had_the_deleted_rows_raises_no_alert`, `test_returning_copies_with_the_deleted_rows_alert_stay_and_can_be_restored`, `test_takeover_deletes_no_row_that_a_peer_had_when_the_fence_was_built`.
+- **Expected to fail.** `test_returning_copy_that_never_had_the_deleted_rows_raises_no_alert` with over 64 lost rows.

@@ -7,3 +7,4 @@
 - **Rejected, without a trial.** Keeping holders from moving: a peer that asks all the time could block a repair or a split.
 - **Limit.** A turn cannot be withdrawn. A group that has given its own two turns before a holder arrives, or in the moment before it hears of it, has three holders. Groups with a member of 0.6.0 are not told.
 - **Test.** `tests/simulation/test_stop_grants.py::test_grant_follows_its_holder_into_the_new_group_of_a_split`.
+- **Expected to fail.** `test_grant_follows_its_holder_into_a_group_with_an_older_member`.

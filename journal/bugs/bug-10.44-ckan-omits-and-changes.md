@@ -5,3 +5,4 @@
 - **Fix.** Pages are continuous only while all but the last have one length. Otherwise the totals and both listings must agree.
 - **Limit.** A changing site that omits a package from every page, or always the same one where nothing else shows the page's length, gives no evidence.
 - **Test.** `test_ckan_site_that_changes_and_omits_packages_loses_no_lasting_dataset`.
+- **Expected to fail.** `test_ckan_site_that_changes_and_always_omits_one_package_does_not_lose_it`.

@@ -5,3 +5,4 @@
 - **Fix.** The published sources are the evidence. The reader hashes the cells that would be sources in title rows and in the lines of quoted cells, and `sync` refuses to take a descriptor from such a source. The file alone is refused only if such a line has an address, a DOI, or a numbered source like the file's own.
 - **Limit.** A row that was never published has no such evidence. If its source is a plain word, or its text has the delimiter, stray quotation marks join it to its neighbour as in 0.6.0: the file is valid CSV.
 - **Test.** `tests/unit/files/test_damaged_text_files.py`, which is seeded, and `test_title_row_with_several_cells_is_no_data`.
+- **Expected to fail.** `test_new_row_between_stray_quotation_marks_is_published_or_refused`.

@@ -39,3 +39,5 @@ A probe shows that a group has a leader, not who its voters are. Those come by g
 Each took 1 s. A peer that joined after the range had died was refused until it returned.
 
 **A third model tried** the final rule on real peers. 10 simultaneous `leave` commands right after a join took 1 to 7 s, also in a ring of 0.4.0. One beside a lost range was refused, and succeeded after `recover`.
+
+**Expected to fail.** `test_new_peer_leaves_while_another_range_is_down`, which shows the final rule's cost.

@@ -8,3 +8,4 @@
 - **Cost.** With one of 3 voters silent, a monotonic clock that has gained 15 s expires the other's id. The group then has no leader until the third returns, or until `recover`.
 - **Not sensitive.** The consensus fuzzer had snapshots only among 5 voters. A variant for 3 passed 390 seeds with the fix, but also 130 without it.
 - **Tests.** `test_restored_voter_of_three_does_not_vote_twice_in_one_term`, `test_one_fast_clock_of_three_expires_no_id_if_all_answer_the_candidate`.
+- **Expected to fail.** `test_bare_majority_with_a_fast_clock_elects_a_leader`.

@@ -30,13 +30,14 @@ def harness(monkeypatch):
     return harness
 
 
-async def recover_from_stale_copy(harness):
-    """Return the new owner, and a stopped node with 5 writes that it lacks."""
+async def recover_from_stale_copy(harness, lost_count=5):
+    """Return the new owner, and a stopped node with `lost_count` writes that it lacks."""
     [nodes] = await harness.start_groups(1)
     stale, holder, *others = sort_leader_last(nodes)
     await list_segment_paths(holder)
     stale.kill()
-    await harness.register_rows(5)
+    if lost_count:
+        await harness.register_rows(lost_count)
     await asyncio.sleep(2)
     harness.destroy_nodes([holder, *others])
     await asyncio.sleep(70)
@@ -94,6 +95,21 @@ def test_damaged_copy_with_lost_writes_is_reported_and_kept(harness, monkeypatch
         assert "lost_writes" in holder.peer.get_status().faults
         with pytest.raises(UnavailableError, match=r"quarantine-1 .*[Rr]epair it"):
             await holder.process.run(holder.peer.leave())
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [None, pytest.param("log header", marks=mark_open_bug("10.148: its position is unknown"))],
+)
+def test_copy_without_lost_writes_raises_no_alert(harness, damage):
+    @harness.run_test
+    async def run_steps():
+        _, holder = await recover_from_stale_copy(harness, lost_count=0)
+        damage_copy(holder, damage)
+        harness.restore_nodes([holder])
+        await asyncio.sleep(120)
+        assert list_quarantined(holder) == ["quarantine-1"]
+        assert "lost_writes" not in holder.peer.get_status().faults, "open bug"
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.segment_files import use_small_segments
 from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.election_operator import wait_for_election
@@ -174,6 +175,25 @@ def test_superseded_copy_is_kept_while_another_condition_fails(harness, monkeypa
         election.cancel()
         assert lagging.replica.log.can_discard_copy == (obstacle != "outgrown")
         assert lagging.replica.log.discarded_position == (0, 0)
+
+
+@pytest.mark.parametrize(
+    "is_outgrown",
+    [False, pytest.param(True, marks=mark_open_bug("10.560: the third voter cannot hold a copy"))],
+)
+def test_range_takes_writes_while_a_majority_of_its_voters_runs(harness, is_outgrown):
+    @harness.run_test
+    async def run_steps():
+        nodes, keys = await stop_voters(harness)
+        if is_outgrown:
+            nodes[0].drive.max_bytes = nodes[1].drive.image.count_bytes()
+        start_nodes(nodes[:3])
+        election = asyncio.ensure_future(wait_for_election(harness.exchange, nodes[1]))
+        await asyncio.sleep(2 * OUTAGE_DURATION)
+        election.cancel()
+        assert nodes[0].replica.log.cannot_hold_copy == is_outgrown
+        deletion = harness.client.create_deletion(keys[:1], "alpha")
+        assert await harness.client.send_write(deletion, node=nodes[1]), "open bug"
 
 
 def test_tombstone_of_an_emptied_voter_has_the_discarded_position(harness):

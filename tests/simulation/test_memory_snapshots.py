@@ -7,6 +7,7 @@ from unittest import mock
 
 import pytest
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.election_operator import confirm_election, wait_for_election
 from tests.support.simulation.memory_snapshot import CLOCK_MODES, MemorySnapshot
 from tests.support.simulation.scheduler import SimulationError
@@ -283,6 +284,29 @@ def test_snapshot_whose_age_is_within_the_drift_of_15_s_is_detected(clock_mode, 
     run_restore_of_one_voter(1, clock_mode, age=age)
 
 
+async def advance_clock_in_bare_majority(controller, running, dead, fast):
+    for node in dead:
+        node.kill()
+    await asyncio.sleep(5)
+    with controller.partition_nodes([fast], [node for node in running if node is not fast]):
+        await asyncio.sleep(5)
+        fast.replica.log._local.group_clock.offset += 100
+    await asyncio.sleep(30)
+
+
+@mark_open_bug("9.52: one fast clock cannot be told from two restored voters")
+def test_bare_majority_with_a_fast_clock_elects_a_leader():
+    async def script(controller):
+        voters, _ = get_first_group(controller)
+        running, dead = voters[:3], voters[3:]
+        await advance_clock_in_bare_majority(controller, running, dead, running[1])
+        assert any(node.is_leader for node in running), "open bug"
+        for node in dead:
+            node.start()
+
+    run_script(script, [5], request_rate=0.001)
+
+
 @pytest.mark.parametrize("fast_index", [0, 1], ids=["leader", "follower"])
 @pytest.mark.parametrize(("voter_count", "running_count"), [(5, 3), (4, 3)])
 def test_recover_ends_the_outage_of_a_bare_majority_with_a_fast_clock(
@@ -291,14 +315,8 @@ def test_recover_ends_the_outage_of_a_bare_majority_with_a_fast_clock(
     async def script(controller):
         voters, key = get_first_group(controller)
         running, dead = voters[:running_count], voters[running_count:]
-        fast, old_ids = running[fast_index], get_member_ids(running)
-        for node in dead:
-            node.kill()
-        await asyncio.sleep(5)
-        with controller.partition_nodes([fast], [node for node in running if node is not fast]):
-            await asyncio.sleep(5)
-            fast.replica.log._local.group_clock.offset += 100
-        await asyncio.sleep(30)
+        old_ids = get_member_ids(running)
+        await advance_clock_in_bare_majority(controller, running, dead, running[fast_index])
         assert not any(node.is_leader for node in running)
         assert await confirm_election(running[2])
         await controller.update_key(key, running[2])

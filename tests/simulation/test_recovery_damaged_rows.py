@@ -6,6 +6,7 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.damage_steps import (
     damage_row,
     find_unreadable_keys,
@@ -187,7 +188,10 @@ def test_returning_copies_with_the_deleted_rows_alert_stay_and_can_be_restored(
         assert not await list_alerting_names(harness)
 
 
-def test_returning_copy_that_never_had_the_deleted_rows_raises_no_alert(harness):
+@pytest.mark.parametrize(
+    "damaged_count", [1, pytest.param(100, marks=mark_open_bug("10.149: a fence lists 64 keys"))]
+)
+def test_returning_copy_that_never_had_the_deleted_rows_raises_no_alert(harness, damaged_count):
     @harness.run_test
     async def run_steps():
         [[survivor, stale, *others]] = map(sort_leader_last, await harness.start_groups(1))
@@ -201,11 +205,15 @@ def test_returning_copy_that_never_had_the_deleted_rows_raises_no_alert(harness)
         keys = get_keys(survivor)
         harness.destroy_nodes([stale, *others])
         await asyncio.sleep(70)
-        damage_row(survivor, 0.5)
+        for index in range(damaged_count):
+            damage_row(survivor, 0.5 + index / len(keys))
         await harness.recover_ranges(survivor)
-        assert len(harness.list_stored_keys()) < len(keys)
+        lost_count = len(keys) - len(harness.list_stored_keys())
+        assert lost_count and (lost_count > 64) == (damaged_count > 64)
         harness.restore_nodes([stale, *others])
-        assert await list_alerting_names(harness) == {node.name for node in others}
+        alerting_names = await list_alerting_names(harness)
+        assert alerting_names - {stale.name} == {node.name for node in others}
+        assert stale.name not in alerting_names, "open bug"
 
 
 def test_takeover_deletes_no_row_that_a_peer_had_when_the_fence_was_built(harness):

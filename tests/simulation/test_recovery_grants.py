@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.network import Partition
 from tests.support.simulation.recovery_harness import (
     LEADER_LOSS_DELAY,
@@ -85,6 +86,32 @@ def test_a_grant_is_spent_by_its_fence_even_if_the_recovery_fails(harness):
             await execution
         lost[0].decommission()
         await check_grant_is_refused(survivor, grant, UnavailableError, "already used")
+
+
+@mark_open_bug("10.563: the fence has stopped the survivors, and has spent the grant")
+@pytest.mark.parametrize("interruption", ["return", "crash"])
+def test_interrupted_recovery_needs_no_second_grant(harness, interruption):
+    @harness.run_test
+    async def run_steps():
+        survivor, lost = await lose_majority(harness)
+        grant = create_grant(survivor, await preview_recovery(survivor))
+        execution = asyncio.ensure_future(execute_grant(survivor, grant))
+        await harness.wait_until(lambda: survivor.peer.membership.fences.fences)
+        if interruption == "return":
+            harness.restore_nodes(lost[:1])
+            await asyncio.gather(execution, return_exceptions=True)
+        else:
+            await asyncio.sleep(1)  # The fence is stored.
+            execution.cancel()
+            survivor.kill()
+            survivor.start()
+        harness.add_nodes(3)
+        await asyncio.sleep(120)
+        has_resumed = any(node.is_leader for node in harness.exchange.nodes.values())
+        if not has_resumed:
+            await harness.recover_ranges(survivor)
+        await harness.check_nothing_is_lost()
+        assert has_resumed, "open bug"
 
 
 def test_a_grant_expires_after_an_hour(harness):

@@ -6,6 +6,7 @@ import re
 import pytest
 from msgspec.structs import astuple, replace
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.disk_steps import cut_power, start_nodes
 from tests.support.simulation.dispute_support import check_dispute, keep_side
 from tests.support.simulation.election_operator import attempt_election
@@ -152,15 +153,28 @@ def test_a_peer_does_not_leave_with_a_copy_of_keys_without_an_owner(harness):
             await holder.process.run(holder.peer.leave())
 
 
+async def restart_without_space_beside_lost_writes(harness):
+    (_, holder, *_), _, _ = await revert_to_stale_copy(harness)
+    holder.kill()
+    holder.drive.delete_copies("replica")
+    holder.drive.max_bytes = holder.drive.image.count_bytes() + 3000
+    holder.start()
+    await asyncio.sleep(120)
+    return holder
+
+
+@mark_open_bug("10.561: the disk cannot hold both, and the quarantined copy may be the last")
+def test_a_peer_without_space_beside_its_lost_writes_becomes_a_voter(harness):
+    @harness.run_test
+    async def run_steps():
+        holder = await restart_without_space_beside_lost_writes(harness)
+        assert holder.peer.get_status().role != "gateway", "open bug"
+
+
 def test_a_peer_without_space_beside_its_lost_writes_keeps_them_and_serves_as_a_gateway(harness):
     @harness.run_test
     async def run_steps():
-        (_, holder, *_), _, _ = await revert_to_stale_copy(harness)
-        holder.kill()
-        holder.drive.delete_copies("replica")
-        holder.drive.max_bytes = holder.drive.image.count_bytes() + 3000
-        holder.start()
-        await asyncio.sleep(120)
+        holder = await restart_without_space_beside_lost_writes(harness)
         status = holder.peer.get_status()
         assert (status.role, status.unready_reason) == ("gateway", None)
         assert {"quarantined_copy", "lost_writes"} <= set(status.faults)
@@ -345,6 +359,54 @@ def test_a_copy_in_a_handoff_is_named_only_if_it_has_a_later_write(harness, phas
                 await asyncio.sleep(0.001)
         await return_after_recovery(harness, stale, others)
         assert bool(await collect_notices(harness)) == is_written
+
+
+async def check_no_false_alert(harness, stale, stopped):
+    """Recover from `stale`, which has every row of `stopped`."""
+    expected_keys = harness.list_stored_keys()
+    await return_after_recovery(harness, stale, stopped)
+    notices = await collect_notices(harness)
+    assert harness.list_stored_keys() == expected_keys
+    assert not notices, "open bug"
+
+
+@mark_open_bug("10.148: keys may have left and returned with the writes of another group")
+def test_a_copy_that_is_ahead_only_by_a_finished_handoff_is_not_named(harness):
+    @harness.run_test
+    async def run_steps():
+        source, target = await harness.start_groups(2)
+        stale, *others = sort_leader_last(source)
+        row_count = len(get_keys(stale))
+        stale.kill()
+        harness.request_handoff(others, target)
+        await asyncio.sleep(30)
+        assert len(get_keys(others[-1])) < row_count and not others[-1].replica.state.outgoing
+        await check_no_false_alert(harness, stale, others)
+
+
+@mark_open_bug("10.148: a checkpoint does not store the term of its last write")
+def test_a_checkpoint_of_a_later_term_without_a_later_write_is_not_named(harness):
+    @harness.run_test
+    async def run_steps():
+        [[stale, *others, leader]] = map(sort_leader_last, await harness.start_groups(1))
+        last_index = stale.replica.log.last_index
+        request = harness.create_registration(5)
+        registration = asyncio.ensure_future(harness.client.send_write(request, node=leader))
+        await harness.wait_until(lambda: stale.replica.log.last_index > last_index, 0.0001)
+        partition = Partition(frozenset([stale.name]))  # It never hears of the acknowledgement.
+        harness.exchange.fabric.add_partition(partition)
+        assert await registration
+        await stale.stop()
+        harness.exchange.fabric.remove_partition(partition)
+        await leader.stop()
+        leader.start()
+        await asyncio.sleep(20)
+        for node in (leader, *others):
+            await node.process.run(node.replica.log.request_checkpoint())
+        assert leader.drive.image.replica.snapshot.point.term > (
+            stale.drive.image.replica.entries[-1].term
+        )
+        await check_no_false_alert(harness, stale, [leader, *others])
 
 
 def test_a_restoration_of_some_keys_of_a_group_founds_one_group(harness):

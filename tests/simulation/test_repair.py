@@ -156,6 +156,25 @@ async def test_last_group_of_an_older_release_is_repaired_without_a_spare_peer(c
     voter.start()
 
 
+@pytest.mark.parametrize(
+    "absence_duration",
+    [5.0, pytest.param(60.0, marks=mark_open_bug("10.562: a group's version never falls"))],
+)
+def test_last_older_peer_rejoins_with_an_empty_disk(absence_duration):
+    async def replace_disk(controller):
+        node = controller.exchange.nodes["p9"]
+        controller.is_balancer_enabled = True
+        node.kill()
+        node.drive.wipe()
+        await asyncio.sleep(absence_duration)
+        node.start()
+        await asyncio.sleep(60.0)
+        assert not controller.exchange.counters["fatal_exits"], "open bug"
+        assert node.is_ready
+
+    run_script(replace_disk, (5, 5), older_names=["p9"], **TIMEOUT)
+
+
 @pytest.mark.parametrize("colocated_count", [2, 3, 4])
 def test_new_range_survives_the_loss_of_a_host_after_a_split(colocated_count):
     async def fail_host(controller):

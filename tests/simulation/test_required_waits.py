@@ -120,6 +120,21 @@ async def test_new_peer_stays_although_it_restarts_during_its_first_probes(contr
     assert await leave_after_joining_in_partition(controller, is_restarted=True)
 
 
+@mark_open_bug("5.22: a new peer cannot tell a dead group from one in which it was a voter")
+@define_script_test(5, 5)
+async def test_new_peer_leaves_while_another_range_is_down(controller):
+    voters, others = map(controller.get_voters, controller.get_group_ids())
+    for voter in voters:
+        voter.kill()
+    await asyncio.sleep(30.0)  # Until the group is reported.
+    node = controller.exchange.create_node()
+    await start_new_peer(controller, node, others[0])
+    await asyncio.wait_for(node.leave(), 30.0)
+    assert not node.is_running, "open bug"
+    for voter in voters:
+        voter.start()
+
+
 @define_script_test(5, 5)
 async def test_new_peer_leaves_if_it_has_reached_the_group_that_is_cut_off(controller):
     voters, others = map(controller.get_voters, controller.get_group_ids())

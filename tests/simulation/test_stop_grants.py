@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 
+from tests.support.open_bugs import mark_open_bug
 from tests.support.simulation.scheduler import SimulationError
 from tests.support.simulation.script import define_script_test, run_script
 from topicring.membership.stop_grants import GRANT_DURATION
@@ -125,8 +126,8 @@ async def test_group_does_not_shrink_below_its_grants(controller):
     assert len(get_voters(controller)) == 4
 
 
-@define_script_test(10)
-async def test_grant_follows_its_holder_into_the_new_group_of_a_split(controller):
+async def move_holders_by_split(controller):
+    """Return the voters of the new group that have no grant."""
     await asyncio.sleep(5)
     [old_id], nodes = controller.get_group_ids(), list(controller.exchange.nodes.values())
     holders = await list_granted([node for node in nodes if node not in get_voters(controller)])
@@ -136,6 +137,20 @@ async def test_grant_follows_its_holder_into_the_new_group_of_a_split(controller
     [new_id] = set(controller.get_group_ids()) - {old_id}
     others = [node for node in controller.get_voters(new_id) if node not in holders]
     assert len(others) < 5, "no holder has moved"
+    return others
+
+
+@define_script_test(10)
+async def test_grant_follows_its_holder_into_the_new_group_of_a_split(controller):
+    others = await move_holders_by_split(controller)
     assert len(others) - len(await list_granted(others)) == COPY_COUNT
     await asyncio.sleep(2 * GRANT_DURATION)
     assert len(await list_granted(others)) == 2
+
+
+@mark_open_bug("10.169: a group with a member of the previous release is not told of the grant")
+@define_script_test(10, older_names=[f"p{index}" for index in range(2, 10)])
+async def test_grant_follows_its_holder_into_a_group_with_an_older_member(controller):
+    others = await move_holders_by_split(controller)
+    assert any(node.name in controller.exchange.older_names for node in others)
+    assert len(others) - len(await list_granted(others)) >= COPY_COUNT, "open bug"

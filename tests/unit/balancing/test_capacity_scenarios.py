@@ -7,6 +7,7 @@ import pytest
 from tests.support.balancing.model_group import get_capacity
 from tests.support.balancing.model_workload import ModelWorkload
 from tests.support.balancing.ring_model import RingModel
+from tests.support.open_bugs import mark_open_bug
 
 SMALL, LARGE = 20_000, 2_000_000
 QUIET_PERIOD = 70  # Longer than the balancer remembers a peer.
@@ -67,6 +68,24 @@ def test_load_that_doubles_every_20_s_is_not_refused_while_the_ring_has_room():
     model = build_model([SMALL] * 20 + [LARGE] * 10, seed=2)
     load_rows(model, 0.7 * 2 * LARGE, duration=200)
     assert model.first_refusal_row_count is None
+
+
+@pytest.mark.parametrize(
+    "use", [0.1, pytest.param(0.6, marks=mark_open_bug("10.235: the merged rows would not fit"))]
+)
+def test_ring_without_a_learner_regroups_unequal_peers(use):
+    model, row_count = build_model([SMALL] * 10), use * 2 * SMALL
+    load_rows(model, row_count, duration=100)
+    first, second = ([member.peer.name for member in group.members] for group in model.ranges)
+    for index, name in enumerate(first[:3] + second[:2]):
+        model.kill_peer(name)
+        model.add_peers(1, host=f"new{index}", capacity=LARGE)
+        model.run_until_stable()
+    assert [len(set(list_voter_capacities(group))) for group in model.ranges] == [2, 2]
+    assert model.first_refusal_row_count is None
+    model.workload.start_growth(model.now, row_count, 3 * SMALL, 300)
+    model.run_for(400)
+    assert model.first_refusal_row_count is None, "open bug"
 
 
 def test_churn_moves_only_replacements_in_a_ring_of_many_sizes():

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from tests.support.files import export_rows
+from tests.support.open_bugs import mark_open_bug
 from topicring.client.sync_client import Client
 from topicring.files import text_vectors
 from topicring.files.reader import DescriptorReader
@@ -61,6 +62,13 @@ def test_joined_or_skipped_row_is_not_deleted(sync_text, run_command, seed):
     result = sync_text(format_rows(), *rng.choice([(), ("--dialect", "csv")]))
     assert result.exit_code == 1 and "nothing was written" in result.stderr, format_rows()
     assert export_rows(run_command) == expected
+
+
+@mark_open_bug("10.46: the file is valid CSV, and no published source shows the joined row")
+def test_new_row_between_stray_quotation_marks_is_published_or_refused(sync_text, run_command):
+    result = sync_text('source,title\nice,"Ice\nsnow,Pipes of 5"\nrain,Rain\n')
+    sources = {row["source"] for row in export_rows(run_command)}
+    assert (result.exit_code, sources) in [(0, {"ice", "snow", "rain"}), (1, set())], "open bug"
 
 
 def test_title_rows_and_quoted_prose_prevent_no_withdrawal(sync_text, run_command):

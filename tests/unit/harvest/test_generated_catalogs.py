@@ -4,11 +4,13 @@ import copy
 import json
 import random
 from pathlib import Path
+from types import SimpleNamespace
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 
 from tests.support.catalog_server import CatalogServer, build_package
+from tests.support.open_bugs import mark_open_bug
 from tests.unit.harvest.generated_catalogs import (
     INVALID_JSON_FIELDS,
     SITE,
@@ -195,3 +197,22 @@ def test_ckan_site_that_changes_and_omits_packages_loses_no_lasting_dataset():
         mirror.metadata = {f"{SITE}/dataset/{id_}": {"title": "Cod"} for id_ in site.ids}
         mirror.harvest_url(SITE, downloader=site)
         assert {f"{SITE}/dataset/{id_}" for id_ in site.lasting_ids} <= mirror.metadata.keys(), seed
+
+
+@mark_open_bug("10.44: no other page shows the page size, and a new package fills the total")
+def test_ckan_site_that_changes_and_always_omits_one_package_does_not_lose_it():
+    ids, mirror = [f"{index:06x}" for index in range(5)], Mirror()
+    omitted_id = ids[2]
+    mirror.metadata = {f"{SITE}/dataset/{id_}": {"title": "Cod"} for id_ in ids}
+
+    def download_document(url):
+        start = int(dict(parse_qsl(urlsplit(url).query))["start"])
+        if start:  # Once in each listing, which has 2 pages.
+            ids.append(f"{len(ids):06x}")
+        page_ids = [id_ for id_ in ids[start:][:5] if id_ != omitted_id]
+        result = {"count": len(ids), "results": [{"id": id_, "title": "Cod"} for id_ in page_ids]}
+        return Download(encode_document({"success": True, "result": result}), url, {}, True)
+
+    mirror.harvest_url(SITE, downloader=SimpleNamespace(download_document=download_document))
+    assert f"{SITE}/dataset/{ids[0]}" in mirror.metadata
+    assert f"{SITE}/dataset/{omitted_id}" in mirror.metadata, "open bug"

@@ -3,13 +3,16 @@ import errno
 import os
 import shutil
 import signal
+import socket
 import threading
 
 import pytest
 
+from tests.support.open_bugs import mark_open_bug
 from topicring.model.errors import ForbiddenError, InvalidRequestError, UnavailableError
 from topicring.server import control
 from topicring.server.control import CommandCancelledError, ControlServer, send_command
+from topicring.server.supervisor.directories import get_worker_directory
 
 
 @pytest.fixture
@@ -40,6 +43,30 @@ async def test_server_restarts_on_a_full_disk(tmp_path, monkeypatch):
     await server.start()
     assert await asyncio.to_thread(send_command, tmp_path, "echo", 30) is None
     await server.close()
+
+
+@pytest.mark.parametrize(
+    "is_hanging",
+    [False, pytest.param(True, marks=mark_open_bug("10.533: it still accepts", "did not answer"))],
+    ids=["exited", "hanging"],
+)
+async def test_second_worker_answers_for_a_failed_first_one(tmp_path, monkeypatch, is_hanging):
+    monkeypatch.setattr(control, "_CANCELLATION_TIMEOUT", 0.1)
+    directory = get_worker_directory(tmp_path, 2)
+    directory.mkdir(parents=True)
+    first, second = (ControlServer(d, {"echo": asyncio.Queue().put}) for d in (tmp_path, directory))
+    await first.start()
+    await first.close()
+    await second.start()
+    try:
+        with socket.socket(socket.AF_UNIX) as listener:
+            if is_hanging:  # The kernel completes connections, but no process reads them.
+                listener.bind(first.address)
+                listener.listen()
+            timeout = 1 if is_hanging else 30
+            assert await asyncio.to_thread(send_command, tmp_path, "echo", timeout) is None
+    finally:
+        await second.close()
 
 
 async def test_unknown_command_is_refused(data_directory):
