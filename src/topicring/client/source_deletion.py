@@ -53,6 +53,14 @@ def delete_source(
     deleted: list[str] = []
     partial_error: PartialDeletionError | None = None
     untried_url_count = min(len(session.write_urls), URLS_PER_ROUND)
+
+    def check_deleted_ids(state: str) -> None:
+        if has_lost_attempt and listed_ids is None:
+            raise OutcomeUnknownError(
+                f"the deletion is {state}, but its ids are unknown: {len(deleted)} were "
+                "deleted, and perhaps more by an attempt whose response was lost"
+            ) from partial_error
+
     while True:
         try:
             response = yield from _send_deletion(session, call, target, source, kept_key)
@@ -61,6 +69,7 @@ def delete_source(
                 raise
             if isinstance(error, OutcomeUnknownError):
                 raise OutcomeUnknownError(f"{len(deleted)} deleted, and then {error}") from error
+            check_deleted_ids("partial")
             if isinstance(error, NotFoundError) and not (deleted or partial_error.unknown):
                 raise  # An overlapping update has replaced `keep`.
             raise partial_error from error
@@ -81,11 +90,7 @@ def delete_source(
             elif call.unknown_outcome:
                 errors[key] = call.unknown_outcome
         if not response.partial:
-            if has_lost_attempt and listed_ids is None:
-                raise OutcomeUnknownError(
-                    f"the deletion is complete, but its ids are unknown: {len(deleted)} were "
-                    "deleted, and perhaps more by an attempt whose response was lost"
-                )
+            check_deleted_ids("complete")
             return deleted
         unknown = {
             key: error
@@ -105,6 +110,7 @@ def delete_source(
             call.avoid_peer()  # It may be this peer that is partitioned, rather than the ranges.
             untried_url_count -= 1
         if not (untried_url_count and (yield from call.wait_for_retry())):
+            check_deleted_ids("partial")
             raise partial_error
         call.renew_key()
 

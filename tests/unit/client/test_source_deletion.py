@@ -144,3 +144,9 @@ def test_lost_attempt_without_a_listing_is_an_error(server, client, monkeypatch)
     repeat_first_deletion(server, lose_response)
     with pytest.raises(OutcomeUnknownError, match="complete, but its ids are unknown"):
         client.delete_source(SOURCE)
+
+    ids = register_vectors(client, 2)
+    server.coordinator.missing = [Interval(bytes.fromhex(ids[1]), KEY_SPACE_END)]
+    repeat_first_deletion(server, lose_response)
+    with pytest.raises(OutcomeUnknownError, match="perhaps more"):
+        client.delete_source(SOURCE)
