@@ -94,6 +94,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 ## Membership and balancing
 
 - [Balancing policy](balancing-policy.md)
+- [Why rebalancing ends](balancer-cycles.md)
 - [Workers: one host, one credential, many peers](workers.md)
 - [Peers of unequal capacity](unequal-capacities.md)
 - [Founding with thousands of peers](founding.md)
@@ -126,6 +127,8 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [One operator's limits, checks and alerts](peer-limits.md)
 - [Peer transport: TLS layer, timers, coalescing and clock samples](peer-transport.md)
 - [Overload that sustains itself](retry-storms.md)
+- [Costly requests in slices](costly-requests.md)
+- [Every bottleneck with every kind of request](overload-matrix.md)
 - [A bounded topology](topology.md)
 - [Proxies, gateways and NAT](gateways.md)
 - [Limiting the bandwidth of copies](bandwidth-limit.md)

@@ -547,3 +547,25 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.473 [Queries that wait for a disk sustain its overload](bug-10.473-cold-reads-sustain-overload.md)
 - 10.474 [A leader hands over when clients fill its link](bug-10.474-reads-cause-handover.md)
 - 10.475 [Overdue writes share no entry, and so deepen an overload](bug-10.475-overdue-writes-share-no-entry.md)
+- 10.430 [On a full host, entry peers admit more queries than the readers can answer (improved, still open)](bug-10.430-entry-peers-admit-everything.md)
+- 10.454 [A busy range's first selective filter gets 429](bug-10.454-first-filter-waits-for-index.md)
+- 10.490 [A learner's departure changed whether the voters were spread](bug-10.490-learner-changes-spread-of-voters.md)
+- 10.491 [A range with many writes filled while the ring had room](bug-10.491-writes-keep-full-range-from-shifting.md)
+- 10.492 [Each stall of a group reversed the shifts of others](bug-10.492-stalls-reverse-shifts.md)
+- 10.493 [Further cycles of voters, learners and rows](bug-10.493-voters-and-learners-cycle.md)
+- 10.494 [Learners keep moving for a split that cannot happen](bug-10.494-impossible-split-moves-learners.md)
+- 10.510 [After a lost response, a deletion by source reported that there was nothing to delete](bug-10.510-source-deletion-denies-its-deletion.md)
+- 10.511 [A resumed harvest published cached records that the catalog no longer had](bug-10.511-resumed-harvest-publishes-old-pages.md)
+- 10.512 [A Turtle response without a length that was cut once was harvested as complete](bug-10.512-cut-turtle-is-harvested-as-complete.md)
+- 10.513 [The short end of an interval replaced the start's offset](bug-10.513-interval-end-becomes-an-offset.md)
+- 10.514 [Behind a proxy with a small body limit, `sync` could never change rows](bug-10.514-lookup-is-not-split-after-413.md)
+- 10.530 [The retry after a full disk consumed the reserve](bug-10.530-probe-consumes-reserve.md)
+- 10.531 [A new peer exited because one leader could not reach it](bug-10.531-joiner-exits-for-one-leader.md)
+- 10.532 [Workers that started on a full disk never used the freed space](bug-10.532-workers-keep-limit-of-full-disk.md)
+- 10.533 [Commands found no peer while the first worker was down](bug-10.533-commands-need-first-worker.md)
+- 10.534 [`renew` did not try the next `--via` after a disk error](bug-10.534-renew-does-not-fail-over.md)
+- 10.535 [A disk that failed now and then raised no alert](bug-10.535-intermittent-disk-errors.md)
+- 10.536 [A worker's warning named the first worker's quarantined copy](bug-10.536-quarantine-warning-names-wrong-directory.md)
+- 10.537 [A failed timer that all requests share was only logged](bug-10.537-failed-timer-only-logged.md)
+- 10.538 [On a phone, the page's selected values were off screen](bug-10.538-page-selection-off-screen.md)
+- 10.539 [The first start after 0.5.0 holds the whole old log in memory](bug-10.539-start-holds-whole-log.md)
