@@ -127,6 +127,7 @@ as it was when the decision was made. [bugs/](bugs/README.md) has one file for e
 - [One operator's limits, checks and alerts](peer-limits.md)
 - [Peer transport: TLS layer, timers, coalescing and clock samples](peer-transport.md)
 - [Overload that sustains itself](retry-storms.md)
+- [Shedding by the lag of the ranges](saturation.md)
 - [Costly requests in slices](costly-requests.md)
 - [Every bottleneck with every kind of request](overload-matrix.md)
 - [A bounded topology](topology.md)

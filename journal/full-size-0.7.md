@@ -39,7 +39,7 @@ The harvest got all its 5,000 rows a second. A query contacted 30 ranges with 50
 
 ## The same ring on 1422a5c0
 
-All 3,996 peers stopped at once and started on the newer code. Half of the hosts were ready after 45 s, 90% after 83 s, and the last after 117 s, the stop included. This code has the [shedding at entry peers](bugs/README.md).
+All 3,996 peers stopped at once and started on the newer code. Half of the hosts were ready after 45 s, 90% after 83 s, and the last after 117 s, the stop included. This code has the first version of the [shedding at entry peers](saturation.md).
 
 | Queries a second | 4fc9aca1: p99, ms; missed; in 300 ms | 1422a5c0 |
 |---|---|---|
@@ -60,3 +60,17 @@ All 3,996 peers stopped at once and started on the newer code. Half of the hosts
 
 The runs above are single, and 0.6.0 has no standby members to call up. A quarter of the hosts, 1,008 peers in 50 groups of 20, is the smallest ring with those groups on separate machines.
 Two rings, one of each build, share the hosts and run alternately.
+The rings had 12.5M realistic rows, on 56 hosts in the same four regions. Each run restarted its ring, and sent 1,200 queries, 124 writes and 1,250 harvested rows a second, with two crowds of 25 s.
+
+**We lost half of the runs.** Three of each build ran, but we gave the machines back without checking that the last copy of the reports had succeeded, although [an earlier entry](full-size.md) warns of that. These three had been copied before.
+
+| | 9821305a, first run | 0.6.0 | 9821305a, second run |
+|---|--:|--:|--:|
+| Bulk load, rows a second | 120,000 | 101,000 | |
+| 1,200 queries a second: p99, ms | 69 | 102 | 87 |
+| 4,200: p99, ms; misses | 291; 0.06% | 136; 0.002% | 178; 0.04% |
+| 12,000: answered within 300 ms, a second; misses | 5,930; 27% | 4,070; 33% | 5,020; 33% |
+| Seconds until the p99 is back | 4 | 2 | 4 |
+
+None of 881 checked answers was wrong. With one run of 0.6.0, this only suggests that the new build is better at rest and far beyond its capacity, and worse at the start of a crowd that fits.
+The swings of the median are gone in this build. Over all six runs, its leaders handed over 4 times, and those of 0.6.0 6 times, restarts included.

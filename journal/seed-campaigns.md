@@ -235,7 +235,8 @@ Each campaign ran for a fixed time. The dense ones have `--peers 5 --rows 30 --r
 |---|---|---|---|
 | 1de95fb3 | From 1300000 | 102 of 102 | |
 | 8ce7f4ed | From 1310000, dense | 171 of 172 | 1310011 |
-| 9821305a | From 1301000 | 76 of 76 | |
+| 9821305a | From 1301000 | 107 of 107 | |
+| 95d0798c | From 1311000, dense | 78 of 78 | |
 
 Seed 1310011 had one range of unequal peers that was beyond its capacity. One bulk write then delayed the next by 30 s, although no other range could take rows.
 It passed with that delay capped. Seed 1200111 (`--peers 5 --rows 30 --rate 2 --duration 10 --recovery-fault memory_snapshot`) had the same symptom, among 60 runs of the new checks.

@@ -569,3 +569,10 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.537 [A failed timer that all requests share was only logged](bug-10.537-failed-timer-only-logged.md)
 - 10.538 [On a phone, the page's selected values were off screen](bug-10.538-page-selection-off-screen.md)
 - 10.539 [The first start after 0.5.0 holds the whole old log in memory](bug-10.539-start-holds-whole-log.md)
+- 10.476 [Batches and facets do not recover from an overload](bug-10.476-costly-reads-do-not-recover.md)
+- 10.477 [An overload of bulk writes wastes CPU, and makes outcomes unknown](bug-10.477-bulk-writes-waste-cpu.md)
+- 10.478 [Reads on full links recover slowly](bug-10.478-reads-on-full-links-recover-slowly.md)
+- 10.560 [A range needs a lagging voter that cannot hold it](bug-10.560-needed-voter-cannot-hold-range.md)
+- 10.561 [A peer without space beside a quarantined copy gives its range no voter](bug-10.561-quarantined-copy-displaces-voter.md)
+- 10.562 [No group admits an older peer that returns with an empty disk](bug-10.562-no-group-admits-older-empty-peer.md)
+- 10.563 [An interrupted recovery leaves its range stopped until a new grant](bug-10.563-interrupted-recovery-needs-new-grant.md)
