@@ -188,6 +188,29 @@ def test_peer_past_the_limit_of_its_institution_waits_until_another_leaves(tmp_p
         wait_until(lambda: is_ready(waiting))
 
 
+def test_peer_limit_holds_before_gossip_has_spread_it(tmp_path):
+    with LocalCluster(peers=5) as cluster, contextlib.ExitStack() as stack:
+        directory, (member, waiting) = tmp_path / "ice-lab", cluster.peers[3:]
+        admit_institution(cluster, directory, "--max-peers=1")
+
+        def replace_peer(peer):
+            path = tmp_path / f"{peer.name}.credentials.json"
+            options = f"--exchange-dir={directory}", f"--name={peer.name}", f"--output={path}"
+            result = CliRunner().invoke(main, ["issue-peer", *options], catch_exceptions=False)
+            assert result.exit_code == 0, result.output
+            cluster.stop_peer(peer.name)  # Only for its address.
+            options = f"--credentials={path}", f"--data-dir={tmp_path / peer.name}"
+            program = "-m", "tests.support.unshared_limits"
+            seed_option = f"--join={cluster.peers[0].address}"
+            stack.enter_context(run_peer(peer, *options, seed_option, program=program))
+
+        replace_peer(member)
+        wait_until(lambda: is_ready(member))
+        replace_peer(waiting)
+        wait_until(lambda: is_ready(waiting) or "--max-peers" in fetch_unready_reason(waiting))
+        assert not is_ready(waiting)
+
+
 def test_member_with_a_changed_row_quarantines_its_copy_and_copies_again():
     with LocalCluster(peers=3) as cluster, contextlib.ExitStack() as stack:
         sources = [f"{SOURCE}/{index}" for index in range(6000)]

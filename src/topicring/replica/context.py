@@ -1,10 +1,11 @@
 """The parts of a peer that outlive each of its replicas."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
+from topicring.model.ring import PeerInfo
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.router import LogRouter
 from topicring.replica.directory import Directory
@@ -37,4 +38,5 @@ class ReplicaContext:
     read_policy: ReadPolicy
     authorizer: WriteAuthorizer
     get_limits: Callable[[str], InstitutionLimits]  # Of an institution.
+    fetch_limits: Callable[[PeerInfo], Awaitable[None]]  # Updates those of the peer's institution.
     trusts_disk: bool = False  # The operator states that the directory is never restored or cloned.

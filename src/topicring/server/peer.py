@@ -1,7 +1,7 @@
 """Assembles one peer from an injected runtime, network and disk."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
@@ -65,6 +65,8 @@ class Peer:
         self.process_warnings: dict[str, Callable[[], str | None]] = {}  # By cause.
         self._tasks = TaskSet()
         self.certificate_expiries: dict[str, int] = {}  # Unix seconds, by "peer" or "https".
+        # Set by a process that has certificates. Otherwise only `verifier` has limits.
+        self.limit_fetcher: Callable[[PeerInfo], Awaitable[None]] | None = None
         self.traffic = Traffic()
         self.endpoint = endpoint = Endpoint(runtime, network, local, manifest)
         self.gossip = Gossip(runtime, endpoint, disk, seeds)
@@ -80,6 +82,7 @@ class Peer:
             read_policy=read_policy,
             authorizer=WriteAuthorizer(verifier.verify_token, runtime.get_time),
             get_limits=verifier.get_limits,
+            fetch_limits=self._fetch_limits,
             trusts_disk=trusts_disk,
         )
         replicas = ReplicaService(self._context)
@@ -320,6 +323,10 @@ class Peer:
         if replica.state.interval is None or not replica.log.is_current():
             return "catching up, or the group has no leader"
         return self._find_routing_problem()
+
+    async def _fetch_limits(self, peer: PeerInfo) -> None:
+        if self.limit_fetcher is not None:
+            await self.limit_fetcher(peer)
 
     def _find_gateway_problem(self) -> str | None:
         endpoint = self.endpoint

@@ -245,6 +245,7 @@ class _PeerProcess:
         peer.process_warnings.update(self.warnings)
         renewals = RenewalService(contexts, verifier, network, peer.endpoint, peer.gossip)
         peer.process_warnings["retired_key"] = renewals.get_retired_key_warning
+        peer.limit_fetcher = renewals.fetch_limits
         RevocationEnforcer(verifier, peer.endpoint, peer.gossip)
         try:
             await _start_listener(peer.start, f"the peer on {settings.peer_listen_address}")

@@ -8,7 +8,7 @@ import msgspec
 from topicring.gossip.gossip import Gossip
 from topicring.model.errors import ForbiddenError, UnavailableError
 from topicring.model.ring import PeerInfo
-from topicring.protocol.method import Method, Sender
+from topicring.protocol.method import CallError, Method, Sender
 from topicring.server.tls_contexts import PeerContexts
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.tls import TlsNetwork
@@ -35,6 +35,7 @@ OFFER_INSTITUTIONS: Method[list[bytes], list[bytes]] = Method(115, list[bytes], 
 SET_NAME = "roots"
 INSTITUTION_SET_NAME = "institution-certificates"
 SAVE_RETRY_INTERVAL = 5.0
+FETCH_TIMEOUT = 3.0
 # The links that a retired root authenticated close over this many seconds, not in one burst.
 RETIREMENT_PERIOD = 300.0
 
@@ -80,17 +81,32 @@ class RenewalService:
             self._is_changed.clear()
             credentials = self._contexts.credentials
             self._gossip.share_set(SET_NAME, map(str.encode, credentials.root_updates))
-            issuers = certificates.decode_chain(credentials.certificate)[1:]
-            limited = [issuer for issuer in issuers if certificates.read_limits(issuer).revision]
-            self._share_institutions(
-                [certificates.encode_chain(issuer).encode() for issuer in limited]
-            )
+            self._share_institutions(self._list_limited_issuers())
             try:
                 await self._contexts.save_renewal()
             except UnavailableError as error:
                 logger.warning("%s", error)
                 await asyncio.sleep(SAVE_RETRY_INTERVAL)
                 self._is_changed.set()
+
+    async def fetch_limits(self, peer: PeerInfo) -> None:
+        """Ask `peer` for its institution's certificate, which no other peer may have yet."""
+        if not peer.institution:
+            return
+        try:
+            pems = await self._endpoint.call(peer, OFFER_INSTITUTIONS, [], FETCH_TIMEOUT)
+        except CallError as error:
+            raise UnavailableError(
+                f"the limits of institution {peer.institution} cannot be fetched now: {error}"
+            ) from error
+        known_pems = {certificate.pem for certificate in self._institution_certificates.values()}
+        if new_pems := [pem for pem in pems if pem not in known_pems]:
+            self._share_institutions(new_pems)
+
+    def _list_limited_issuers(self) -> list[bytes]:
+        issuers = certificates.decode_chain(self._contexts.credentials.certificate)[1:]
+        limited = [issuer for issuer in issuers if certificates.read_limits(issuer).revision]
+        return [certificates.encode_chain(issuer).encode() for issuer in limited]
 
     async def _handle_offer(self, signed_updates: list[str], sender: Sender) -> TrustState:
         self._contexts.add_root_updates(signed_updates)
@@ -103,8 +119,10 @@ class RenewalService:
         return TrustState([*credentials.root_updates], credentials.certificate, unlisted, gateways)
 
     async def _handle_institutions(self, pems: list[bytes], sender: Sender) -> list[bytes]:
-        merged = self._share_institutions(pems)
-        await self._gossip.flush_state()
+        # A join can precede the first iteration of `publish_changes`.
+        merged = self._share_institutions([*pems, *self._list_limited_issuers()])
+        if pems or sender.peer.is_command:  # `fetch_limits` must not time out on a slow disk.
+            await self._gossip.flush_state()
         return merged
 
     def _share_institutions(self, pems: list[bytes]) -> list[bytes]:

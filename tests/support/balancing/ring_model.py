@@ -48,6 +48,10 @@ OVERFLOW_USE = 1.2
 MAP_DELAYS = (0.5, 1.0, 1.5, 2.0)
 
 
+async def _skip_limit_fetch(_peer):
+    """No institution has limits."""
+
+
 class RingModel:
     def __init__(
         self,
@@ -184,6 +188,7 @@ class RingModel:
             manifest=self.manifest,
             directory=group,
             get_limits=lambda _: NO_LIMITS,
+            fetch_limits=_skip_limit_fetch,
         )
 
     def spread_record(self, record):

@@ -146,6 +146,8 @@ class Reconfigurator:
                 self._check_capacity(member.peer)
                 self._begin_admission(member.id)
                 await self._verify_address(member)
+                # The request can arrive before gossip brings the limits of a new institution.
+                await self._context.fetch_limits(member.peer)
             if max_peers := self._check_peer_limit(member):
                 await reserve_peer_slot(self._context, self._range_map, member.peer, max_peers)
                 self._check_peer_limit(member)
