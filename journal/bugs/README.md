@@ -576,3 +576,10 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.561 [A peer without space beside a quarantined copy gives its range no voter](bug-10.561-quarantined-copy-displaces-voter.md)
 - 10.562 [No group admits an older peer that returns with an empty disk](bug-10.562-no-group-admits-older-empty-peer.md)
 - 10.563 [An interrupted recovery leaves its range stopped until a new grant](bug-10.563-interrupted-recovery-needs-new-grant.md)
+- 10.564 [Large replies and facets block a peer's event loop](bug-10.564-large-replies-block-event-loop.md)
+- 10.565 [Clients that resend early can sustain an overload](bug-10.565-early-resends-sustain-overload.md)
+- 10.566 [A re-harvest saturates 1,000 peers on one machine](bug-10.566-harvest-saturates-one-machine.md)
+- 10.567 [Few credentials limit the ranges and their voters](bug-10.567-few-credentials-limit-ranges.md)
+- 10.568 [One syntax error or remote `@context` refuses a whole catalog](bug-10.568-one-error-refuses-catalog.md)
+- 10.569 [A first start and some builds of Python cost memory or CPU](bug-10.569-costs-of-compilation-and-python-build.md)
+- 10.580 [A new institution's first peers joined before the leader knew `--max-peers`](bug-10.580-first-joins-precede-the-limit.md)
