@@ -52,8 +52,9 @@ SINGLE_WRITE_SHED_WEIGHT = 6
 # A client may hold this multiple of what is left of a limit, so one takes 80% and two 44% each.
 CLIENT_SHARE_FACTOR = 4
 
-# The shed level applies once a read has arrived during a slow one, until it has refused nothing for
-# SHEDDING_WINDOW. That spares clients that limit their own concurrency, and a sequential one.
+# The shed level applies once a read has arrived during a slow one, until SHEDDING_WINDOW passes
+# without a refusal after a read that was not fast. That spares clients that limit their own
+# concurrency, and a sequential one.
 SLOW_READ_DURATION = 0.3
 SHEDDING_WINDOW = 10.0
 # Nor does a peer that lags itself shed small reads while they take less than this. Lag alone, which
@@ -241,7 +242,9 @@ class Admission:
         credit = self._runtime.rng.random() if flow.credit is None else flow.credit
         flow.credit = (credit + share) % 1
         if credit + share < 1:
-            self._shedding_until = now + SHEDDING_WINDOW
+            # Hosts that are slow for another reason lag however much is refused.
+            if not self._was_read_fast:
+                self._shedding_until = now + SHEDDING_WINDOW
             reason = "this peer sheds load, because it or most ranges lack CPU"
             self._shed_request(flow, reason, now, share)
 

@@ -8,7 +8,7 @@ import pytest
 
 from tests.support.admission import hold_request, run_reads
 from tests.support.fake_coordinator import FakeExchange, get_elapsed_time, run_in_virtual_time
-from topicring.coordinator.admission import SLOW_READ_DURATION
+from topicring.coordinator.admission import FAST_READ_DURATION, SHEDDING_WINDOW, SLOW_READ_DURATION
 from topicring.model.errors import OverloadedError
 from topicring.runtime.overload import TARGET_LAG_LEVEL
 from topicring.runtime.range_lag import STATE_LIFETIME, TARGET_WAIT, RangeLagController
@@ -56,6 +56,15 @@ async def test_queries_are_refused_before_any_call_until_the_ranges_stop_lagging
     delay_ranges(exchange, range(8), 0.001, 0)
     await send_queries(exchange, 10, STATE_LIFETIME)
     assert len(await send_queries(exchange, 10, 2)) == 20
+
+
+@run_in_virtual_time
+async def test_refusals_end_while_the_ranges_lag_but_every_query_is_fast():
+    exchange = await create_exchange()
+    delay_ranges(exchange, range(8), 1.5 * TARGET_WAIT, TARGET_LAG_LEVEL)
+    latencies = await send_queries(exchange, 10, 2 * SHEDDING_WINDOW)
+    assert len(latencies) < 20 * SHEDDING_WINDOW and max(latencies) < FAST_READ_DURATION
+    assert len(await send_queries(exchange, 10, 5)) == 50
 
 
 @pytest.mark.parametrize(
