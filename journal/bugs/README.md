@@ -583,3 +583,4 @@ Each file gives how the bug was found, its cause and its fix. [Known issues](../
 - 10.568 [One syntax error or remote `@context` refuses a whole catalog](bug-10.568-one-error-refuses-catalog.md)
 - 10.569 [A first start and some builds of Python cost memory or CPU](bug-10.569-costs-of-compilation-and-python-build.md)
 - 10.580 [A new institution's first peers joined before the leader knew `--max-peers`](bug-10.580-first-joins-precede-the-limit.md)
+- 10.431 [After one stall, an entry peer refuses a light load for as long as the members' hosts are slow](bug-10.431-light-load-is-shed.md)
