@@ -36,7 +36,7 @@ The queue is an integrator, and an entry peer learns of it up to a second late. 
 | The 22 best of 260 proportional-integral controllers | 0.88 to 0.94 | 0.85 to 0.93 | 0.75 to 0.82 | 0.49 to 0.74 |
 
 The result hardly depended on the gains, and we took values from the middle. The model's refusals cost 7% of a query, so its limit at 3 times is about 0.8.
-A lasting share without an expiry refused up to 40% after the overload. So the state ends 4 s after the last late call.
+A lasting share without an expiry refused up to 40% after the overload. So the state ends 2.5 s after the last late call. The runs below had 4 s, which outlasted the recovery that a simulation test requires.
 
 In the simulator's model of 4,000 peers, the new controller answers 108% of the sustainable rate in time at 2 times, and 70% at 5 times, over 20 s.
 On 12 peers at 5 times, where each peer lags itself, it changes nothing: 20 and 36% against 22 and 32%.

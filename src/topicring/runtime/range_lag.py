@@ -23,7 +23,7 @@ MIN_LASTING_SHARE = 0.05
 # A peer that refuses queries gets no replies. So a wait halves in the first of these durations, and
 # nothing is refused once no call has been late for the second.
 WAIT_HALF_LIFE = 1.0
-STATE_LIFETIME = 4.0
+STATE_LIFETIME = 2.5
 
 
 class RangeLagController:
